@@ -142,7 +142,8 @@ fn plan(input: &str) -> Plan {
                 let trips = after(&words, "trips").map_or(USUAL_TRIPS, |trips| trips[0].parse().unwrap());
                 let iterations = if words == ["never"] { 0 } else { COUNT };
                 let nest = words.contains(&"nest");
-                function.loops.insert(ordinal, LoopPlan { entries: iterations / trips, iterations, nest });
+                let runs = LoopPlan { entries: iterations / trips, iterations, nest, ..LoopPlan::default() };
+                function.loops.insert(ordinal, runs);
                 continue;
             }
             if words == ["often"] {

@@ -4,13 +4,11 @@
 //! right answers, but the program would be as slow as an untuned one, or slower, and nobody would know why.
 
 use crate::document::Document;
+use crate::explain::LISTED;
 use crate::{CallOutline, FunctionId, GeneralPlan, Outline, Plan, Scope, demangle};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
-
-/// How many changes a refusal lists.
-const LISTED: usize = 10;
 
 /// One function of a canonical program.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -228,6 +228,9 @@ pub struct LoopPlan {
     pub iterations: u64,
     /// The accesses inside it were planned together, as one nest.
     pub nest: bool,
+    /// Page faults would serve it, and its sections could cost more. So they are kept for the case that the profile was wrong.
+    #[serde(default)]
+    pub is_paged_first: bool,
 }
 
 impl LoopPlan {

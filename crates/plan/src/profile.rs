@@ -73,10 +73,8 @@ pub struct AccessProfile {
     pub threads: u32,
     /// How many bytes it touched, if it is half of a memory intrinsic.
     pub bulk_bytes: u64,
-    /// How often it went to a page that was not in a simulated cache of under a hundredth of the heap, and that read-ahead
-    /// would not have brought. Each would have cost a round trip.
-    pub lone_misses: u64,
-    /// The same for an ideal pager with the job's share of memory.
+    /// How often it went to a page that an ideal pager with the job's share of memory did not hold, and that read-ahead would not
+    /// have brought. Each would have cost a round trip.
     pub page_faults: u64,
     /// How often it touched what each context had allocated.
     pub contexts: BTreeMap<ContextId, f64>,
@@ -182,7 +180,6 @@ impl Profile {
                 let sum = sum.accesses.entry(index).or_default();
                 sum.count += access.count;
                 sum.bulk_bytes += access.bulk_bytes;
-                sum.lone_misses += access.lone_misses;
                 sum.page_faults += access.page_faults;
                 sum.threads = sum.threads.max(access.threads);
                 access.contexts = renumbered(access.contexts, &new_ids);

@@ -43,7 +43,8 @@ fn function(outline: &FunctionOutline, rng: &mut SmallRng) -> FunctionPlan {
     let mut planned = FunctionPlan { symbol: outline.symbol.clone(), entries: 1, ..FunctionPlan::default() };
     for found in &outline.loops {
         let entries = if found.parent.is_some() && rng.random() { HOT_COUNT / 16 } else { 1 };
-        planned.loops.insert(found.ordinal, LoopPlan { entries, iterations: HOT_COUNT, nest: rng.random() });
+        let runs = LoopPlan { entries, iterations: HOT_COUNT, nest: rng.random(), is_paged_first: false };
+        planned.loops.insert(found.ordinal, runs);
     }
     for call in &outline.calls {
         let site = rng.random_bool(0.5).then(|| SiteId(rng.random_range(0..SITE_COUNT)));

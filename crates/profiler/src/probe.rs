@@ -12,7 +12,7 @@ use farside_plan::AccessProfile;
 
 use crate::burst::{self, Sample};
 use crate::heap::Heap;
-use crate::recency::{PAGER, SMALL};
+use crate::recency::PAGER;
 
 /// Long enough to see several appends to each of a few thousand cursors.
 const BURST_LENGTH: u32 = 16_384;
@@ -36,7 +36,6 @@ pub fn bump(counter: &AtomicU64, amount: u64) -> u64 {
 pub struct Probe {
     pub count: AtomicU64,
     pub bulk_bytes: AtomicU64,
-    pub lone_misses: AtomicU64,
     pub page_faults: AtomicU64,
     /// Executions up to this count are not sampled.
     quiet_until: AtomicU64,
@@ -50,7 +49,6 @@ impl Probe {
         let (from, to) = (self.last_address.load(Relaxed) / PAGE_BYTES, address / PAGE_BYTES);
         if from != to {
             let is_step = from.abs_diff(to) == 1;
-            bump(&self.lone_misses, SMALL.is_lone_miss(to, is_step).into());
             bump(&self.page_faults, PAGER.is_lone_fault(to, is_step).into());
         }
         self.last_address.store(address, Relaxed);

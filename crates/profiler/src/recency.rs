@@ -1,37 +1,27 @@
-//! Simulates two local caches of pages, to tell the accesses that would miss from those that land on a page in use.
+//! Simulates a pager, to tell the accesses that would miss from those that land on a page in use.
 //!
 //! An allocation site cannot say that. An engine takes its tables, its hash tables and the scratch vectors of each batch
 //! from one allocator, and the same loop may read any of them. So every step to another page is looked up here.
 //!
-//! Each cache holds a share of the heap's peak, so its misses hold for a larger input too.
+//! The pager holds a share of the heap's peak, so its misses hold for a larger input too.
 //! Threads race on these counts, which loses a few of them and nothing else.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
-
-/// The share of the heap that the small cache holds.
-const SMALL_SHARE: f64 = 1.0 / 128.0;
 /// The part of a job's local memory that pages get. The rest holds buffers and the runtime.
 const PAGED_SHARE: f64 = 0.75;
 const LEAST_WINDOW_PAGES: u32 = 64;
 /// Pages that are this many apart share an entry.
 const PAGES: usize = 1 << 22;
-const VISIT_BITS: u32 = 3;
 /// A comparison may stop long before the end of its range.
 const MAX_SWEPT_PAGES: usize = 1024;
 
-/// A lone access might be served without its page, so the next few to come there would miss too.
-const LONE_VISITS: u32 = (1 << VISIT_BITS) - 1;
-
-/// Both caches are all zeros, so they take no memory in a run that is not profiled.
-pub static SMALL: Recency<PAGES> = Recency::new();
-/// An ideal pager, with the job's share of memory.
+/// An ideal pager. It is all zeros, so it takes no memory in a run that is not profiled.
 pub static PAGER: Recency<PAGES> = Recency::new();
 
-/// Sizes both caches for a heap of which the job will have `local_share` in local memory.
+/// Sizes the pager for a heap of which the job will have `local_share` in local memory.
 pub fn note_peak(bytes: u64, local_share: f64) {
-    SMALL.resize(SMALL_SHARE * bytes as f64);
     PAGER.resize(PAGED_SHARE * local_share * bytes as f64);
 }
 
@@ -39,16 +29,15 @@ pub fn note_peak(bytes: u64, local_share: f64) {
 pub fn sweep(address: usize, bytes: usize) {
     let pages = address / PAGE_BYTES + 1..address.saturating_add(bytes).div_ceil(PAGE_BYTES);
     for page in pages.take(MAX_SWEPT_PAGES) {
-        SMALL.is_lone_miss(page, true);
         PAGER.is_lone_fault(page, true);
     }
 }
 
 /// Pages that stay until a window's worth of others have been brought in.
 pub struct Recency<const N: usize> {
-    /// The time of each page's last visit, and in the low bits how many it has had lately.
+    /// When each page came, with the lowest bit set.
     pages: [AtomicU32; N],
-    /// Counts the pages that have been brought in, in the high bits.
+    /// Counts the pages that have been brought in, above the lowest bit.
     clock: AtomicU32,
     window_pages: AtomicU32,
 }
@@ -65,38 +54,19 @@ impl<const N: usize> Recency<N> {
 
     /// Visits a page, perhaps in a step from the next one. True if that would cost a round trip of its own: the page is not
     /// in use, and read-ahead would not have brought it.
-    pub fn is_lone_miss(&self, page: usize, is_step: bool) -> bool {
-        let (now, window) = (self.clock.load(Relaxed), self.window_pages.load(Relaxed).max(LEAST_WINDOW_PAGES));
-        let visits = |page: usize| {
-            let entry = self.pages[page % N].load(Relaxed);
-            let age = now.wrapping_sub(entry & !LONE_VISITS).cast_signed() >> VISIT_BITS;
-            if age.unsigned_abs() <= window { entry & LONE_VISITS } else { 0 }
-        };
-        let before = visits(page);
-        let is_lone =
-            !is_step && [page, page.wrapping_sub(1), page + 1].into_iter().all(|one| visits(one) < LONE_VISITS);
-        if before == 0 {
-            self.clock.store(now.wrapping_add(1 << VISIT_BITS), Relaxed);
-        }
-        let entry = now | if is_lone { before + 1 } else { LONE_VISITS };
-        if self.pages[page % N].load(Relaxed) != entry {
-            self.pages[page % N].store(entry, Relaxed);
-        }
-        is_lone
-    }
-
-    /// The same where a visit renews nothing, so that pages leave in the order in which they came. Only then is the window their
-    /// number: a set that renews itself stops the clock, however large it is.
+    ///
+    /// A visit renews nothing, so pages leave in the order in which they came. Only then is the window their number: a set that
+    /// renews itself stops the clock, however large it is.
     pub fn is_lone_fault(&self, page: usize, is_step: bool) -> bool {
         let (now, window) = (self.clock.load(Relaxed), self.window_pages.load(Relaxed).max(LEAST_WINDOW_PAGES));
         let is_resident = |page: usize| {
             let entry = self.pages[page % N].load(Relaxed);
-            entry != 0 && (now.wrapping_sub(entry).cast_signed() >> VISIT_BITS).unsigned_abs() <= window
+            entry != 0 && (now.wrapping_sub(entry).cast_signed() >> 1).unsigned_abs() <= window
         };
         if is_resident(page) {
             return false;
         }
-        self.pages[page % N].store(self.clock.fetch_add(1 << VISIT_BITS, Relaxed) | 1, Relaxed);
+        self.pages[page % N].store(self.clock.fetch_add(2, Relaxed) | 1, Relaxed);
         !is_step && !is_resident(page.wrapping_sub(1)) && !is_resident(page + 1)
     }
 }
@@ -110,10 +80,12 @@ mod tests {
         let recency = Recency::<{ 1 << 14 }>::new();
         let batch = |number: usize| {
             let [scratch, swept, probed] = [5, 100 + number, 4096 + number * 7919 % 8192];
-            [scratch, swept, probed].map(|page| recency.is_lone_miss(page, number == 0 && page == swept))
+            [scratch, swept, probed].map(|page| recency.is_lone_fault(page, number == 0 && page == swept))
         };
-        (0..10).for_each(|number| _ = batch(number));
-        assert!((10..2000).all(|number| batch(number) == [false, false, true]));
+        let misses = |access: usize| (0..2000).filter(|&number| batch(number)[access]).count();
+        // Scratch leaves in its turn, once for each window.
+        assert!(misses(0) <= 2 * 2000 / LEAST_WINDOW_PAGES as usize + 1);
+        assert_eq!([misses(1), misses(2)], [0, 2000]);
     }
 
     #[test]

@@ -145,7 +145,6 @@ impl Record {
             access.threads += 1;
             access.count += probe.count.load(Relaxed);
             access.bulk_bytes += probe.bulk_bytes.load(Relaxed);
-            access.lone_misses += probe.lone_misses.load(Relaxed);
             access.page_faults += probe.page_faults.load(Relaxed);
             access.absorb(sampler.profile(probe, heap), 1.0);
         }

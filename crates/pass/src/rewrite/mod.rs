@@ -207,6 +207,7 @@ fn rewrite_nest(
     let switching = match (may_switch, &general) {
         (false, _) => Switching::OnEntry,
         (true, None) => Switching::BetweenIterations,
+        (true, Some(_)) if advice.runs(nest).is_paged_first => Switching::FromOriginal,
         (true, Some(_)) => Switching::WithGeneral,
     };
     let descriptor = descriptor::emit(nest.header.function().unit(), &layout, runaheads.len(), switching, place);

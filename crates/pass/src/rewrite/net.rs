@@ -261,7 +261,7 @@ mod tests {
             location: Location::default(),
         };
         let accesses = [(u32::try_from(count).unwrap() + 5, gather)].into();
-        let loops = [(1, LoopPlan { entries: 1, iterations: 1 << 24, nest: true })].into();
+        let loops = [(1, LoopPlan { entries: 1, iterations: 1 << 24, nest: true, ..LoopPlan::default() })].into();
         let plan = FunctionPlan { entries: 1, accesses, loops, ..FunctionPlan::default() };
         let (module, nothing) = (Module::parse(text.as_bytes()).unwrap(), Plan::default());
         fast_paths::link(module.unit());

@@ -96,7 +96,11 @@ fn lower_one(Text { call, sides, limit }: &Text, advice: &mut Advice) -> Value {
         let Some(planned) = advice.withdraw(side) else { continue };
         let count = planned.count.saturating_mul(Text::USUAL_BYTES);
         advice.assign(byte, PlannedAccess { pattern: for_bytes(planned.pattern), count, ..planned });
-        advice.add_loop(body, planned.ordinal, LoopPlan { entries: planned.count, iterations: count, nest: false });
+        advice.add_loop(
+            body,
+            planned.ordinal,
+            LoopPlan { entries: planned.count, iterations: count, ..LoopPlan::default() },
+        );
     }
     switch
 }

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
 use super::{all_runs, demangle, describe, main_pattern, mention_cold, percent, runs};
+use crate::scales::{MOVES_PER_FAULT, NEGLIGIBLE_RATIO};
 use crate::{AccessPlan, FunctionId, Obstacle, Ordinal, Outcome, Pattern, Report, SectionKind, SectionRemark};
 
-/// Lines with a smaller share of the far accesses are only counted. It is small, for each of these accesses may cost a
-/// thousand times more than one that is fetched ahead.
-const LEAST_SHARE: f64 = 1e-6;
+/// Lines with a smaller share of the far accesses are only counted. Each of these accesses may cost a fault.
+const LEAST_SHARE: f64 = (NEGLIGIBLE_RATIO as f64 * MOVES_PER_FAULT).recip();
 
 const BY_FAULTS: &str = "is served by page faults";
 const UNLESS_PINNED: &str = "waits for a lender each time, unless its object fits in local memory";

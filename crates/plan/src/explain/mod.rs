@@ -2,6 +2,7 @@
 
 mod left_alone;
 
+use crate::scales::NEGLIGIBLE_RATIO;
 use crate::{
     AccessPlan, FunctionPlan, Obstacle, Ordinal, Outcome, Pattern, Plan, Remark, Report, SectionKind, SectionRemark,
 };
@@ -9,14 +10,12 @@ use left_alone::LeftAlone;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display, Formatter};
 
-/// The sites that the summary lists.
-const SUMMARY_SITES: usize = 10;
-/// Loops with a smaller share of the far accesses are only counted.
-const LEAST_REWRITTEN_SHARE: f64 = 1e-4;
+/// How many sites the summary lists, and how many changes a refusal does.
+pub(crate) const LISTED: usize = 10;
 
 /// The largest allocation sites of a plan, and how each will be reached.
 pub fn summary(plan: &Plan) -> String {
-    SiteTable { plan, limit: SUMMARY_SITES }.to_string()
+    SiteTable { plan, limit: LISTED }.to_string()
 }
 
 /// A paragraph for each loop that no tier can help.
@@ -166,8 +165,9 @@ impl<'a> LoopList<'a> {
 impl Display for LoopList<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nRewritten loops: {}", self.entries.len())?;
-        let (hot, cold) =
-            self.entries.split_at(self.entries.partition_point(|entry| entry.share >= LEAST_REWRITTEN_SHARE));
+        let (hot, cold) = self
+            .entries
+            .split_at(self.entries.partition_point(|entry| entry.share * f64::from(NEGLIGIBLE_RATIO) >= 1.0));
         for entry in hot {
             Self::heading(f, entry)?;
             let mut seen = BTreeSet::new();
@@ -217,7 +217,7 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
             "pinned if it fits, else fetched a page at a time".to_owned()
         }
         (SectionKind::Tile, Pattern::Tile { range_share, .. }) if range_share > 0.0 => {
-            format!("a moving range of {:.2}% of the heap is mapped ahead", 100.0 * range_share)
+            format!("a moving range of {:.2}% of the heap is mapped by page faults", 100.0 * range_share)
         }
         (SectionKind::Tile, _) => "mapped ahead and retired behind".to_owned(),
         (SectionKind::Stream, _) => "read ahead into a ring".to_owned(),

@@ -3,10 +3,11 @@
 //! A query engine has hundreds of loops that each run over a few thousand rows. Most read and write scratch vectors that
 //! never leave local memory, or a short block that read-ahead brings in two faults. A section would have to start afresh for
 //! each batch, which costs far more. A few probe a large table, and fault many times in each batch. All these objects may come
-//! from one site, so it is the profile's [lone misses](crate::AccessProfile::lone_misses) that tell them apart.
+//! from one site, so it is the profile's [page faults](crate::AccessProfile::page_faults) that tell them apart.
 
+use super::paging::mostly_wait;
 use super::program::{Function, Pipeline, Program};
-use super::shape::{FarAccess, MOVES_PER_FAULT, Shape};
+use super::shape::{FarAccess, Shape};
 use super::sites::Sites;
 use crate::scales::{BRIEF_ITERATIONS, NEGLIGIBLE_RATIO, PHASE_ITERATIONS, TINY_SHARE};
 use std::collections::BTreeSet;
@@ -30,7 +31,7 @@ pub fn pipeline(program: &Program) -> Option<Pipeline> {
         in_batches.map(|(_, access)| access.motion.touches).sum::<f64>() > least_touches
     };
     let stages = program.functions().filter(is_stage).count();
-    let misses = accesses().fold(0, |sum: u64, access| sum.saturating_add(access.lone_misses));
+    let misses = accesses().fold(0, |sum: u64, access| sum.saturating_add(access.page_faults));
     (stages >= PIPELINE_STAGES).then_some(Pipeline { negligible_misses: misses / u64::from(NEGLIGIBLE_RATIO) })
 }
 
@@ -88,7 +89,7 @@ impl Run {
 }
 
 fn needs_section(pipeline: Pipeline, access: &FarAccess, run: Run, tiny_bytes: f64) -> bool {
-    let misses = access.profile.lone_misses;
+    let misses = access.profile.page_faults;
     match (access.shape, run) {
         (Shape::Still, _) => false,
         (Shape::Sweep { run_bytes, .. }, _) if run_bytes >= LONG_RUN_BYTES => true,
@@ -96,20 +97,15 @@ fn needs_section(pipeline: Pipeline, access: &FarAccess, run: Run, tiny_bytes: f
         _ if misses < pipeline.negligible_misses => false,
         (_, Run::Batch { entries }) => misses / FAULTS_PER_START >= entries,
         (Shape::Sweep { .. }, _) => false,
-        _ => mostly_waits(access),
+        _ => mostly_wait([access]),
     }
-}
-
-/// Whether page faults would take longer than the access's own work.
-fn mostly_waits(access: &FarAccess) -> bool {
-    access.profile.lone_misses as f64 * MOVES_PER_FAULT >= access.moves()
 }
 
 /// For an access that needs no section. One that jumps about may yet need the general tier, once its table has grown.
 fn is_harmless(access: &FarAccess, run: Run) -> bool {
     match (access.shape, run) {
         (Shape::Sweep { .. } | Shape::Still, _) => true,
-        (_, Run::Batch { entries }) => access.profile.lone_misses < entries,
-        _ => !mostly_waits(access),
+        (_, Run::Batch { entries }) => access.profile.page_faults < entries,
+        _ => !mostly_wait([access]),
     }
 }

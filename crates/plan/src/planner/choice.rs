@@ -4,17 +4,14 @@
 //! members get one pattern, which the least orderly of them decides.
 
 use super::nests::Group;
-use super::shape::{FarAccess, MAX_LINE_BYTES, MOVES_PER_FAULT, Shape};
+use super::shape::{FarAccess, MAX_LINE_BYTES, Shape};
 use super::sites::Sites;
 use super::{ratio, share, whole};
-use crate::scales::{NEGLIGIBLE_RATIO, SMALL_RECORD_BYTES};
+use crate::scales::{MOVES_PER_FAULT, NEGLIGIBLE_RATIO, SMALL_RECORD_BYTES};
 use crate::{AccessKind, Obstacle, Pattern};
 
 /// Fields are selected if the nest uses at most this share of a record.
 const FIELDS_SHARE: f64 = 0.5;
-/// Beside appends, a member with less than this share of their moves does not affect the choice of section. A write-combining
-/// buffer can afford to drain for it, as when a vector grows.
-const GROWTH_SHARE: f64 = 1.0 / 128.0;
 /// A gather with this share of a tile's moves takes that tile's loads along.
 const GATHER_SHARE: f64 = 1.0 / 8.0;
 
@@ -79,18 +76,7 @@ impl<'a> Choice<'a> {
         // However many bytes it moves, the zeroing of a table that has grown cannot make up for faults on its updates.
         let random = hot.clone().filter(|access| matches!(access.shape, Shape::Random { .. }));
         let fewest = random.map(|access| access.touches).fold(0.0, f64::max) / f64::from(NEGLIGIBLE_RATIO);
-        // Nor can the moves of vectors that have grown make up for faults on their appends.
-        let growths = self.most_growths();
-        hot.filter(move |access| {
-            volume(access) >= least && access.touches >= growths && (can_buffer(access) || access.touches >= fewest)
-        })
-    }
-
-    /// How often a member may run, and yet be no more than the growth of the vectors that another appends to.
-    fn most_growths(&self) -> f64 {
-        let appends =
-            |access: &&&FarAccess| access.outline.kind.writes() && matches!(access.shape, Shape::Cursors { .. });
-        GROWTH_SHARE * self.group.members.iter().filter(appends).map(|access| access.moves()).fold(0.0, f64::max)
+        hot.filter(move |access| volume(access) >= least && (can_buffer(access) || access.touches >= fewest))
     }
 
     /// Of the busiest members that wander, the one with the widest range; and that range.
@@ -107,7 +93,7 @@ impl<'a> Choice<'a> {
     /// move on, so it looks random although it stays within the range of a busier one. It does not if it misses far more often.
     fn shape(&self, access: &FarAccess) -> Shape {
         let stays_with = |wanderer: &FarAccess| {
-            let strays = access.profile.lone_misses.saturating_sub(wanderer.profile.lone_misses.saturating_mul(2));
+            let strays = access.profile.page_faults.saturating_sub(wanderer.profile.page_faults.saturating_mul(2));
             wanderer.moves() > 2.0 * access.moves() && strays as f64 * MOVES_PER_FAULT < wanderer.moves()
         };
         match (access.shape, self.wanderer()) {
@@ -166,7 +152,6 @@ impl<'a> Choice<'a> {
         // Even a load that never moves would drain a write-only buffer each time.
         let least_touches =
             self.deciders().map(|access| access.touches).fold(0.0, f64::max) / f64::from(NEGLIGIBLE_RATIO);
-        let least_touches = least_touches.max(self.most_growths());
         let reads = self.deciders().any(|access| access.outline.kind.reads())
             || self.group.members.iter().any(|access| access.outline.kind.reads() && access.touches >= least_touches);
         let (mut random_bytes, mut cursors, mut backward) = (0.0, 1, true);

@@ -6,18 +6,9 @@
 use super::batches::far_accesses;
 use super::program::{Function, Program};
 use super::sites::Sites;
+use crate::scales::{BATCH_ITERATIONS, BRIEF_ITERATIONS, NEGLIGIBLE_RATIO, PHASE_ITERATIONS};
 use crate::{FunctionId, FunctionOutline, GeneralPlan, Outline};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// At a round trip each, a smaller share of the accesses would not slow the job much.
-const LEAST_SHARE: f64 = 1.0 / 4096.0;
-/// Entering a governed loop costs as much as a few dozen accesses.
-const LEAST_ACCESSES_PER_ENTRY: f64 = 128.0;
-/// A loop with this many accesses for each entry needs no help from the loop around it. One with this many in each iteration
-/// only drives phases, and could not change its version in time.
-const PHASE_ACCESSES: f64 = 32768.0;
-/// A function with so many accesses in each call is not followed through a pointer.
-const TASK_ACCESSES: f64 = 4096.0;
 /// A function is a likely target of a call through a pointer if it ran at least this fraction as often as the call.
 const LIKELY_TARGET: f64 = 1.0 / 256.0;
 /// A function is hot if it does this fraction of the busiest one's work.
@@ -31,7 +22,8 @@ const MAX_COLD_SIZE: usize = 1_500;
 
 pub fn plan(program: &Program, sites: &Sites, outlines: &[Outline]) -> BTreeMap<FunctionId, GeneralPlan> {
     let mut traffic = Traffic::new(program, sites);
-    let least = LEAST_SHARE * traffic.own.values().flatten().map(|&(_, touches)| touches).sum::<f64>();
+    let all_touches: f64 = traffic.own.values().flatten().map(|&(_, touches)| touches).sum();
+    let least = all_touches / f64::from(NEGLIGIBLE_RATIO);
     let mut governed: Vec<_> = program
         .functions()
         .flat_map(|function| traffic.governed_loops(function, least).into_iter().map(move |found| (function, found)))
@@ -136,9 +128,9 @@ impl<'a> Traffic<'a> {
             called_indirectly: entries.into_iter().filter(|one| one.1 > 0).map(|(id, n)| (id, n as f64)).collect(),
             per_call: BTreeMap::new(),
         };
-        // What does so much in each call is a task that some scheduler has called, and governs its own loops.
+        // What does a whole batch in each call is a task that some scheduler has called, and governs its own loops.
         let mut callbacks = traffic.called_indirectly.clone();
-        callbacks.retain(|&(id, _)| traffic.per_call(id) < TASK_ACCESSES);
+        callbacks.retain(|&(id, _)| traffic.per_call(id) < BATCH_ITERATIONS as f64);
         Self { called_indirectly: callbacks, per_call: BTreeMap::new(), ..traffic }
     }
 
@@ -210,7 +202,9 @@ impl<'a> Traffic<'a> {
     fn governed_loops(&mut self, function: &Function, least: f64) -> Vec<(usize, f64)> {
         let loops = &function.outline.loops;
         let during: Vec<_> = (0..loops.len()).map(|index| self.during(function, Some(index))).collect();
-        let is_phase = |index: usize, times: u64| during[index] >= PHASE_ACCESSES * times as f64;
+        // A loop with a phase in each entry needs no help from the loop around it. One with a phase in each iteration could
+        // not change its version in time.
+        let is_phase = |index: usize, times: u64| during[index] >= PHASE_ITERATIONS as f64 * times as f64;
         // The pass lengthens the chunks of a dynamic schedule, so it is the loop over one chunk that runs long.
         let entries = |index: usize| {
             let all = function.entries(loops[index].parent.filter(|&at| loops[at].takes_chunks).unwrap_or(index));
@@ -218,7 +212,7 @@ impl<'a> Traffic<'a> {
         };
         let is_fit = |index: usize| {
             during[index] > least
-                && during[index] >= LEAST_ACCESSES_PER_ENTRY * entries(index) as f64
+                && during[index] >= BRIEF_ITERATIONS as f64 * entries(index) as f64
                 && !is_phase(index, function.iterations(index))
                 && !loops[index].takes_chunks
         };

@@ -3,11 +3,11 @@
 //! How many vectors the profile saw does not matter, as a log costs the same for any number. What matters is how often they grow:
 //! any other write buffer must drain each time.
 
-use super::nests::{ACCESSES_PER_DRAIN, Nests};
+use super::nests::Nests;
 use super::program::Function;
 use super::shape::{FarAccess, Shape};
 use super::sites::{Sites, Tag};
-use crate::scales::{BATCH_ITERATIONS, NEGLIGIBLE_RATIO};
+use crate::scales::{BATCH_ITERATIONS, LONG_ITERATIONS, NEGLIGIBLE_RATIO};
 use crate::{AccessKind, FunctionPlan, Pattern, SiteId};
 use std::collections::BTreeSet;
 
@@ -48,8 +48,7 @@ impl<'a> Nest<'a> {
         let growths: u64 = growths.map(|(_, call)| self.function.calls(call)).sum();
         let pays = growths > appends / BATCH_ITERATIONS
             && logged.iter().all(|access| access.profile.count <= appends)
-            && self.function.synchronisations(self.nest) + self.function.entries(self.nest)
-                < appends / ACCESSES_PER_DRAIN;
+            && self.function.synchronisations(self.nest) + self.function.entries(self.nest) < appends / LONG_ITERATIONS;
         if pays { logged } else { Vec::new() }
     }
 

@@ -48,9 +48,7 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
     let mut program = Program::new(profile, outlines);
     let pipeline = batches::pipeline(&program);
     program.set_pipeline(pipeline);
-    let mut sites = Sites::new(profile, &program);
-    let accesses: Vec<_> = program.functions().flat_map(|function| FarAccess::all(function, &sites)).collect();
-    accesses.iter().filter(|access| access.fills_many_blocks()).for_each(|access| sites.note_shuffled(access.site));
+    let sites = Sites::new(profile, &program);
     let mut uses = vec![SiteUse::default(); sites.all().len()];
     let mut plan = Plan::default();
 
@@ -154,7 +152,7 @@ fn in_short_batches(function: &Function, access: &FarAccess, far: &[FarAccess]) 
 fn counts(function: &Function, nests: &Nests, sites: &Sites) -> FunctionPlan {
     let loops = function.outline.loops.iter().enumerate().map(|(index, outline)| {
         let (entries, iterations) = (function.entries(index), function.iterations(index));
-        (outline.ordinal, LoopPlan { entries, iterations, nest: nests.is_nest(index) })
+        (outline.ordinal, LoopPlan { entries, iterations, nest: nests.is_nest(index), is_paged_first: false })
     });
     let calls = function.outline.calls.iter().enumerate().map(|(index, outline)| {
         let tag = sites.tag(function.id, index);

@@ -8,11 +8,8 @@
 
 use super::program::Function;
 use super::shape::FarAccess;
-use crate::scales::PHASE_ITERATIONS;
+use crate::scales::{LONG_ITERATIONS, PHASE_ITERATIONS};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// Stores that drain more often than once in this many accesses are not worth buffering.
-pub const ACCESSES_PER_DRAIN: u64 = 256;
 /// Two accesses are companions if one found the other in its object this often.
 const COMPANION_SHARE: f64 = 0.25;
 
@@ -65,7 +62,7 @@ impl<'a> Nests<'a> {
                     searched += 1;
                 }
                 let busiest = members.iter().map(|access| access.profile.count).max().unwrap_or(0);
-                groups.push(Group { members, drains_often: drains > busiest / ACCESSES_PER_DRAIN });
+                groups.push(Group { members, drains_often: drains > busiest / LONG_ITERATIONS });
             }
         }
         groups

@@ -14,7 +14,7 @@ pub struct Function<'a> {
 /// A program that passes each short batch of its data through many loops in turn, as a query engine does.
 #[derive(Clone, Copy)]
 pub struct Pipeline {
-    /// So few lone misses are nothing beside the whole program's.
+    /// So few page faults are nothing beside the whole program's.
     pub negligible_misses: u64,
 }
 

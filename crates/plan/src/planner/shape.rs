@@ -3,36 +3,24 @@
 use super::program::Function;
 use super::sites::Sites;
 use super::whole;
-use crate::scales::{MIN_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
+use crate::scales::{LOCAL_SHARE, MIN_SAMPLES, MOVES_PER_FAULT, TINY_SHARE};
 use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
-
-/// Copies that are long count as a sweep once they have moved this much.
-const LEAST_BULK_BYTES: f64 = 256.0 * 1024.0;
 /// An access that jumps in this share of its bursts is judged by those alone.
 const JUMPING_SHARE: f64 = 1.0 / 64.0;
-/// A sweep takes this share of its steps in one direction, in runs of at least this length.
-const SWEEP_SHARE: f64 = 0.85;
+/// The two shares by which moves are judged: a habit of nearly all of them, and one of most.
+const NEARLY_ALL: f64 = 0.85;
+const MOST: f64 = 0.6;
+/// A sweep goes in runs of at least this length.
 const SWEEP_RUN_BYTES: f64 = 2048.0;
 /// And it skips fewer records than this at each step.
 const SPARSE_RECORDS: f64 = 16.0;
-/// Unless it keeps to a small range, it comes back to less than this share of its addresses.
-const RETURN_SHARE: f64 = 0.4;
-/// Cursors append at this share of their moves, and are rarely out of order.
-const APPEND_SHARE: f64 = 0.6;
-const DISORDER_SHARE: f64 = 0.15;
-/// An access with this share of short steps forward reads runs, one at a time.
-const RUN_SHARE: f64 = 0.6;
-/// A tile is a few ranges that together are tiny, or that are modest and move on. Shares are of the heap's peak.
-const TILE_RANGES: f64 = 16.0;
-const MODEST_SHARE: f64 = 0.06;
-/// The tiles of this many threads take at most this share of their site.
+/// An access that wanders keeps to this many ranges. They are tiny together, or else they fit in local memory and move on.
+const MAX_RANGES: f64 = 16.0;
+/// The ranges of this many threads leave much of their site untouched.
 const MAX_THREADS: u32 = 4;
-const TILE_SITE_SHARE: f64 = 0.6;
 /// An access may count as following a sweep only if the sweep moves at least this many times as often.
 const LEADER_MOVES: f64 = 16.0;
-/// A fault costs about as much as this many moves of a sweep.
-pub const MOVES_PER_FAULT: f64 = 512.0;
 /// The widest line that a gather fetches.
 pub const MAX_LINE_BYTES: u32 = 256;
 
@@ -61,7 +49,8 @@ pub struct FarAccess<'a> {
     pub site: SiteId,
     /// How often it touches any.
     pub touches: f64,
-    /// The peak sizes of those that it touches more than by accident.
+    /// Those that it touches more than by accident, and their peak sizes.
+    pub touched_sites: Vec<SiteId>,
     pub site_bytes: f64,
     pub shape: Shape,
     /// It is left to page faults, and has so few that it is no reason for a general version either.
@@ -118,41 +107,22 @@ impl<'a> FarAccess<'a> {
         }
         let (&site, &most) = by_site.iter().max_by(|a, b| a.1.total_cmp(b.1))?;
         let touched = by_site.iter().filter(|&(_, &touches)| touches >= most / 100.0);
-        let site_bytes = touched.map(|(site, _)| sites.all()[site.index()].peak_bytes).sum();
+        let touched_sites: Vec<_> = touched.map(|(&site, _)| site).collect();
+        let site_bytes = touched_sites.iter().map(|site| sites.all()[site.index()].peak_bytes).sum();
         let touches = by_site.values().sum();
-        let mut access =
-            Self { index, outline, profile, site, touches, site_bytes, shape: Shape::Still, is_harmless: false };
+        let mut access = Self {
+            index,
+            outline,
+            profile,
+            site,
+            touches,
+            touched_sites,
+            site_bytes,
+            shape: Shape::Still,
+            is_harmless: false,
+        };
         access.shape = access.classify(sites.peak_bytes());
-        if sites.all()[site.index()].is_shuffled {
-            access.shape = access.among_shuffled_blocks();
-        }
         Some(access)
-    }
-
-    /// The scan of a long list passes for a sweep, and searches of a short one for a range that moves on. But if the next list lies
-    /// anywhere, a tile would fetch a whole line for each.
-    fn among_shuffled_blocks(&self) -> Shape {
-        let lone_misses = self.profile.lone_misses as f64;
-        match self.shape {
-            _ if self.layout().is_some() || self.outline.width.is_none() => self.shape,
-            Shape::Sweep { run_bytes, .. } if lone_misses * f64::from(NEGLIGIBLE_RATIO) > self.moves() => {
-                Shape::Random { run_bytes }
-            }
-            Shape::Wander { range_bytes } if range_bytes < SWEEP_RUN_BYTES && lone_misses > MIN_SAMPLES.into() => {
-                Shape::Random { run_bytes: range_bytes }
-            }
-            other => other,
-        }
-    }
-
-    /// Whether it appends to the blocks of an arena in turns, and so writes much of its site.
-    pub fn fills_many_blocks(&self) -> bool {
-        let motion = &self.profile.motion;
-        self.outline.kind.writes()
-            && self.layout().is_none()
-            && matches!(self.shape, Shape::Cursors { .. } | Shape::Random { .. })
-            && motion.forward < (1.0 - RUN_SHARE) * motion.touches
-            && self.touches * self.width() * SPARSE_RECORDS > self.site_bytes
     }
 
     pub fn is_hot(&self) -> bool {
@@ -180,7 +150,7 @@ impl<'a> FarAccess<'a> {
 
     fn classify(&self, heap_bytes: f64) -> Shape {
         let width = self.width();
-        if width >= SWEEP_RUN_BYTES && self.touches * width >= LEAST_BULK_BYTES {
+        if width >= SWEEP_RUN_BYTES {
             return Shape::Sweep { backward: false, step_bytes: width, run_bytes: width };
         }
         if self.moves() < f64::from(MIN_SAMPLES) || self.moves().is_nan() {
@@ -201,21 +171,21 @@ impl<'a> FarAccess<'a> {
         let [cursors, ranges, range_bytes] =
             [motion.cursors, motion.ranges, motion.range_bytes].map(|sum| sum / motion.touches);
         // A table for each thread is as much in use, all at once, as one that they share.
-        let compact = ranges <= TILE_RANGES
-            && range_bytes * f64::from(self.profile.threads.min(MAX_THREADS)) <= self.site_bytes * TILE_SITE_SHARE;
+        let compact = ranges <= MAX_RANGES
+            && range_bytes * f64::from(self.profile.threads.min(MAX_THREADS)) <= self.site_bytes * MOST;
         // Scans of a tree's nodes step forward too, but come back to its top all the time.
-        let returns = motion.disorders - motion.repeats > RETURN_SHARE * moves && !backward && !compact;
-        if steps >= SWEEP_SHARE * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
+        let returns = motion.disorders - motion.repeats > (1.0 - MOST) * moves && !backward && !compact;
+        if steps >= NEARLY_ALL * moves && run_bytes >= SWEEP_RUN_BYTES && !returns {
             return Shape::Sweep { backward, step_bytes: bytes / steps, run_bytes };
         }
         let tiny = range_bytes <= f64::from(TINY_SHARE) * heap_bytes;
-        let moves_on = range_bytes <= MODEST_SHARE * heap_bytes && motion.revisits * 2.0 < motion.compared;
-        let in_runs = steps >= RUN_SHARE * moves;
-        let appends = motion.appends >= APPEND_SHARE * moves
-            && motion.disorders - motion.repeats <= DISORDER_SHARE * motion.appends
+        let moves_on = range_bytes <= f64::from(LOCAL_SHARE) * heap_bytes && motion.revisits * 2.0 < motion.compared;
+        let in_runs = steps >= MOST * moves;
+        let appends = motion.appends >= MOST * moves
+            && motion.disorders - motion.repeats <= (1.0 - NEARLY_ALL) * motion.appends
             && !(in_runs && self.outline.kind.reads());
-        // Many cursors in one tiny range are a block's counting sort, which a tile serves without buffers.
-        if appends && !(compact && tiny && cursors > TILE_RANGES * ranges) {
+        // Many cursors in one tiny range are a block's counting sort, which needs no buffers.
+        if appends && !(compact && tiny && cursors > MAX_RANGES * ranges) {
             Shape::Cursors { count: whole(cursors - motion.repeats / motion.touches * cursors) }
         } else if compact && (tiny || moves_on) {
             Shape::Wander { range_bytes }

@@ -3,36 +3,32 @@
 //! A byte that is in a sector is dear to reach in any other way. So such a nest takes with it all its other random
 //! accesses to those sites, and every function that it calls and that touches them. A large site that the pager would serve is used in place.
 
+use super::GATHER_STRIPE;
 use super::choice::RANDOM_TILE;
-use super::nests::{ACCESSES_PER_DRAIN, Nests};
-use super::paging::would_miss;
+use super::nests::Nests;
+use super::paging::{mostly_wait, would_miss};
 use super::program::{Function, Program};
 use super::shape::{FarAccess, Shape};
 use super::sites::Sites;
-use crate::scales::{MIN_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
+use crate::scales::{BATCH_ITERATIONS, LOCAL_SHARE, LONG_ITERATIONS, MIN_SAMPLES, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessKind, AccessPlan, FunctionId, FunctionPlan, Pattern, Plan, SiteId};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A callee's nest with at least this many iterations for each entry is a phase of its own, such as a rehash.
-const OWN_NEST_ITERATIONS: u64 = 1024;
-/// A site of up to this share of the heap keeps its section although it would not miss. It is then pinned, so it uses no sectors,
-/// and its slice prefetches for the processor. See journal/plan-from-misses.md.
-const PINNABLE_SHARE: f32 = 1.0 / 16.0;
-/// The lender pairs for a site that is fetched by the sector. Each round makes a request of every slab.
-const STRIPE_WIDTH: u32 = 2;
 
 pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
     for function in program.functions() {
         let accesses = FarAccess::all(function, sites);
         let nests = Nests::new(function, &accesses);
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
-            let shared =
-                share_nest(plan, function, &accesses, nest, &picked_by_callees(program, sites, function, nest));
+            let picked = picked_by_callees(program, sites, function, nest);
+            let shared = share_nest(plan, function, &accesses, nest, &picked);
+            if picked.is_empty() {
+                page_first_if_served(plan, function, &accesses, nest);
+            }
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
             for site in shared {
-                plan.sites[site.index()].stripe_width = STRIPE_WIDTH;
+                plan.sites[site.index()].stripe_width = GATHER_STRIPE;
             }
         }
     }
@@ -57,8 +53,26 @@ fn set_pattern(planned: &mut Planned, access: &FarAccess, pattern: Pattern) {
     }
 }
 
-fn is_random(pattern: Pattern) -> bool {
-    matches!(pattern, Pattern::Tile { random: true, .. } | Pattern::Gather { .. } | Pattern::Scatter | Pattern::Shared)
+/// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a nest that has any of those
+/// begins on page faults if the simulated pager has served all of it. But a buffer on a large array moves less than pages would.
+fn page_first_if_served(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) {
+    let Some(planned) = plan.functions.get_mut(&function.id) else { return };
+    let (mut jumping, mut is_dear) = (Vec::new(), false);
+    for access in accesses.iter().filter(|access| function.encloses(nest, access.outline.within)) {
+        let is_small = plan.sites[access.site.index()].peak_share <= LOCAL_SHARE;
+        match pattern(&planned.accesses, access) {
+            None | Some(Pattern::Stream { .. } | Pattern::Combining { count: 1 } | Pattern::SWEEP) => continue,
+            Some(Pattern::Guard | Pattern::Tile { .. }) => {}
+            Some(Pattern::Shared | Pattern::Combining { .. }) if is_small => is_dear = true,
+            Some(Pattern::Gather { .. }) if access.layout().is_none() => is_dear = true,
+            Some(_) if is_small => {}
+            Some(_) => return,
+        }
+        jumping.push(access);
+    }
+    if let Some(runs) = planned.loops.get_mut(&function.outline.loops[nest].ordinal) {
+        runs.is_paged_first = is_dear && !mostly_wait(jumping);
+    }
 }
 
 /// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those
@@ -74,9 +88,7 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
         let Some(callee) = callee.and_then(|id| program.function(id)) else { continue };
         let (accesses, entries) = (FarAccess::all(callee, sites), callee.profile.entries.max(1) as f64);
         let share = share * (caller.calls(call) as f64 / entries).min(1.0);
-        if caller.calls(call) >= owner.iterations(nest) / OWN_NEST_ITERATIONS
-            && caller.calls(call) >= MIN_SAMPLES.into()
-        {
+        if caller.calls(call) >= owner.iterations(nest) / BATCH_ITERATIONS && caller.calls(call) >= MIN_SAMPLES.into() {
             for access in
                 accesses.iter().filter(|&access| matches!(access.shape, Shape::Random { .. }) && would_miss([access]))
             {
@@ -108,7 +120,7 @@ fn share_nest(
         match pattern(&planned.accesses, access) {
             Some(Pattern::Tile { random, .. }) => random,
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
-                let most = access.profile.count / ACCESSES_PER_DRAIN;
+                let most = access.profile.count / LONG_ITERATIONS;
                 allocations > most || picked.get(&access.site).is_some_and(|&touches| touches > most as f64)
             }
             _ => false,
@@ -118,8 +130,10 @@ fn share_nest(
         .iter()
         .filter(|access| access.profile.count >= busiest / u64::from(NEGLIGIBLE_RATIO) && is_stuck(access))
         .collect();
+    // A site that fits keeps its section although it would not miss. It is then pinned, so it uses no sectors, and its slice
+    // prefetches for the processor. See journal/plan-from-misses.md.
     let is_shared = |site: SiteId| {
-        plan.sites[site.index()].peak_share <= PINNABLE_SHARE
+        plan.sites[site.index()].peak_share <= LOCAL_SHARE
             || picked.contains_key(&site)
             || would_miss(inside.iter().copied().filter(|access| access.site == site))
     };
@@ -132,6 +146,15 @@ fn share_nest(
     }
     if shared.is_empty() {
         return BTreeSet::new();
+    }
+
+    // A buffer for stores that stray into a shared site would claim that, and lose its claim at each access to a sector.
+    for access in &inside {
+        let buffers_stores =
+            matches!(pattern(&planned.accesses, access), Some(Pattern::Gather { writes: true, .. } | Pattern::Scatter));
+        if buffers_stores && access.touched_sites.iter().any(|site| shared.contains(site)) && is_shared(access.site) {
+            shared.insert(access.site);
+        }
     }
 
     // A table that grows in the nest was small for most of the profile, and so passed for a range that moves on.
@@ -147,7 +170,7 @@ fn share_nest(
             // What is only read stays valid through a synchronisation, as long as nobody writes its object.
             Some(Pattern::Gather { writes: false, .. }) => shared.contains(&access.site),
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
-                shared.contains(&access.site) || drains > access.profile.count / ACCESSES_PER_DRAIN
+                shared.contains(&access.site) || drains > access.profile.count / LONG_ITERATIONS
             }
             _ => false,
         };
@@ -210,19 +233,20 @@ fn share_function(plan: &mut Plan, function: &Function, accesses: &[FarAccess], 
     let planned = plan.functions.entry(function.id).or_insert_with(new);
     planned.shares = true;
     let nests = Nests::new(function, accesses);
+    // A nest that fills a batch at each entry is a phase of its own, such as a rehash.
     let long_nest = |access: &FarAccess| {
         nests
             .around(access.outline.within)
-            .filter(|&nest| function.work(nest) / OWN_NEST_ITERATIONS >= function.entries(nest))
+            .filter(|&nest| function.work(nest) / BATCH_ITERATIONS >= function.entries(nest))
     };
     let accesses: Vec<_> = accesses.iter().filter(|access| shared.contains(&access.site)).collect();
-    let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(is_random));
+    let random = accesses.iter().filter(|access| pattern(&planned.accesses, access).is_some_and(Pattern::is_random));
     let covered: BTreeSet<_> = random.filter_map(|access| long_nest(access)).collect();
     for access in accesses {
         let has_runahead = long_nest(access).is_some_and(|nest| covered.contains(&nest));
         match pattern(&planned.accesses, access) {
             None | Some(Pattern::Shared) => {}
-            Some(own) if has_runahead && is_random(own) => set_pattern(&mut planned.accesses, access, Pattern::Shared),
+            Some(own) if has_runahead && own.is_random() => set_pattern(&mut planned.accesses, access, Pattern::Shared),
             Some(_) if has_runahead => {}
             Some(_) => set_pattern(&mut planned.accesses, access, Pattern::Guard),
         }

@@ -97,7 +97,6 @@ impl Case {
             count: COUNT,
             threads: 1,
             bulk_bytes: 0,
-            lone_misses: COUNT,
             page_faults: COUNT,
             contexts: [(object, motion.touches)].into(),
             motion,
@@ -199,10 +198,32 @@ fn a_gather_from_what_its_own_loop_allocates_uses_sectors() {
 }
 
 #[test]
+fn stores_that_stray_into_a_shared_site_use_sectors_too() {
+    let mut case = Case::new().word(AtomicUpdate, 0, random()).word(Store, 1, random());
+    assert_eq!(case.patterns(), [Pattern::Shared, Pattern::Scatter]);
+    case.function().accesses.get_mut(&1).unwrap().contexts.insert(0, TOUCHES / 10.0);
+    assert_eq!(case.patterns(), [Pattern::Shared; 2]);
+}
+
+#[test]
 fn only_the_table_that_would_miss_gets_sectors() {
     let mut case = Case::new().word(AtomicUpdate, 0, random()).word(AtomicUpdate, 1, random());
     case.function().accesses.get_mut(&1).unwrap().page_faults = COUNT / 10_000;
     assert_eq!(case.patterns(), [Pattern::Shared, super::choice::RANDOM_TILE]);
+}
+
+#[test]
+fn a_nest_begins_on_page_faults_only_if_its_sectors_are_for_a_table_that_fits() {
+    let is_paged_first = |table_bytes, page_faults| {
+        let mut case = Case::new().word(Load, 0, sweep(8)).word(AtomicUpdate, 1, random());
+        case.profile.timeline.iter_mut().for_each(|snapshot| snapshot.live_bytes.extend([(1, table_bytes)]));
+        case.function().accesses.get_mut(&1).unwrap().page_faults = page_faults;
+        assert_eq!(case.patterns(), [STREAM, Pattern::Shared]);
+        case.plan_with(&[]).functions[&case.outline.id()].loops[&3].is_paged_first
+    };
+    assert!(is_paged_first(HEAP_BYTES / 50, 100));
+    assert!(!is_paged_first(HEAP_BYTES / 50, COUNT / 10));
+    assert!(!is_paged_first(HEAP_BYTES / 2, COUNT / 10));
 }
 
 #[test]
@@ -365,14 +386,6 @@ fn the_pivots_of_a_quicksort_do_not_make_its_sweeps_random() {
 }
 
 #[test]
-fn the_growth_of_many_vectors_leaves_their_appends_to_cursors() {
-    const GROWTHS: f64 = TOUCHES / 1000.0;
-    let growth = Motion { touches: GROWTHS, range_bytes: HEAP_BYTES as f64 * GROWTHS, ..Motion::default() };
-    let case = Case::new().word(Store, 0, appends(128.0)).word(Load, 0, growth);
-    assert_eq!(case.patterns(), [Pattern::Combining { count: 128 }, Pattern::Guard]);
-}
-
-#[test]
 fn explain_counts_each_access_once_and_lists_those_of_rewritten_loops_that_nothing_fetches_ahead_for() {
     let case = Case::new().word(Load, 0, random()).word(Load, 1, random());
     let gather = |accesses: &[_], unpredicted: &[_]| SectionRemark {
@@ -392,12 +405,12 @@ fn explain_counts_each_access_once_and_lists_those_of_rewritten_loops_that_nothi
 }
 
 /// The patterns of a loop over batches of 2,048 rows, in a program that has so many such functions.
-fn in_pipeline(stages: usize, lone_misses: [u64; 2]) -> Vec<Pattern> {
+fn in_pipeline(stages: usize, page_faults: [u64; 2]) -> Vec<Pattern> {
     let short_runs = Motion { forward: 0.999 * TOUCHES, ..sweep(8) };
     let mut case = Case::new().word(Load, 0, short_runs).word(Load, 1, within(HEAP_BYTES / 50, 0.0));
     let function = case.function();
     function.counters[0] = COUNT / 2048;
-    function.accesses.values_mut().zip(lone_misses).for_each(|(access, misses)| access.lone_misses = misses);
+    function.accesses.values_mut().zip(page_faults).for_each(|(access, misses)| access.page_faults = misses);
     let profile = function.clone();
     let copy = |stage| FunctionOutline { symbol: format!("stage_{stage}"), ..case.outline.clone() };
     let others: Vec<_> = (1..stages).map(copy).collect();

@@ -77,7 +77,8 @@ fn cut_one(source: &Access, destination: &Access, advice: &mut Advice) {
 
         for (piece, planned) in [load, store].into_iter().zip(plans).filter_map(|(piece, plan)| Some((piece, plan?))) {
             advice.assign(piece, for_piece(planned, width));
-            let runs = LoopPlan { entries: planned.count, iterations: planned.count.saturating_mul(2), nest: false };
+            let runs =
+                LoopPlan { entries: planned.count, iterations: planned.count.saturating_mul(2), ..LoopPlan::default() };
             advice.add_loop(body, planned.ordinal, runs);
         }
         test = next;
