@@ -313,6 +313,8 @@ struct Analyst {
     elapsed_seconds: f64,
     /// What it has fetched and written.
     moved_bytes: u64,
+    /// The part of those that has come as sectors.
+    sector_bytes: u64,
     /// Since the report before the last it has mostly waited for far memory, and moved none.
     is_stalled: bool,
     /// See [`Pulse::busy_threads`].
@@ -337,6 +339,7 @@ impl Analyst {
             keeps_lines,
             elapsed_seconds: 0.0,
             moved_bytes: 0,
+            sector_bytes: 0,
             is_stalled: false,
             busy_threads: 0.0,
             line: None,
@@ -358,10 +361,13 @@ impl Analyst {
     /// Returns the seconds since the last report, if the program has thrashed in them.
     fn study(&mut self, Report { stats, samples, exit_status, .. }: &Report) -> Option<f64> {
         let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
+        let shared = stats.sections.iter().filter(|section| section.kind == "shared");
+        let sector_bytes = shared.map(|section| section.fetched_bytes).sum();
         let mut period = Period {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
             program_seconds: seconds(self.threads.program_ns(&samples.threads)),
             costs: samples.costs,
+            has_fetched_sectors: std::mem::replace(&mut self.sector_bytes, sector_bytes) != sector_bytes,
             ..Period::default()
         };
         self.elapsed_seconds += period.wall_seconds;

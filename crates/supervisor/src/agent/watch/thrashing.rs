@@ -38,6 +38,8 @@ pub struct Period {
     pub program_seconds: f64,
     /// Waiting for far memory or running Farside's code, summed over threads.
     pub costs: Costs,
+    /// A slice has fetched sectors ahead, so code may be using those without a miss.
+    pub has_fetched_sectors: bool,
     pub lines: BTreeMap<String, Costs>,
 }
 
@@ -57,7 +59,7 @@ impl Period {
 
     /// The time, summed over threads, that its work would take in local memory too.
     fn own_seconds(&self) -> f64 {
-        if self.costs[Cost::SharedMisses] > 0 {
+        if self.costs[Cost::SharedMisses] > 0 || self.has_fetched_sectors {
             return self.program_seconds / SECTORS_FACTOR;
         }
         self.program_seconds + (self.costs[Cost::LookAheadTime] as f64 / 1e9).min(OWN_LOOK_AHEAD * self.program_seconds)
@@ -237,6 +239,7 @@ mod tests {
         let mut period = Period { wall_seconds: 1.0, program_seconds: 0.4, ..Period::default() };
         period.costs[Cost::LookAheadTime] = 600_000_000;
         assert!(!period.is_bad());
+        assert!(Period { has_fetched_sectors: true, ..period.clone() }.is_bad());
         period.costs[Cost::SharedMisses] = 1;
         assert!(period.is_bad());
     }
