@@ -828,3 +828,10 @@ before each lender leaves, and the check is of the other job's agent. The outsid
 Its first form had up to 120,000 trips, where the other idioms have 30,000 because each trip may cost a fault. Under a random plan seed 4 took 59,000 faults there, and overran the limit of five minutes
 on cores that were twelve times oversubscribed. No answer was wrong. It now has up to 15,000 trips. The first form was never on the main branch, and no limit or seed has changed.
 The shorter form overran that limit too under the same load, with 21,000 faults at 4 ms a wait. The same executable took 12 s on quieter cores, and was right.
+
+
+## Sweeps begin on page faults
+
+- `libraries::a_loop_over_memory_that_the_untuned_caller_has_allocated_is_rewritten` looked for a tile in the statistics of a governed run, and failed once [such a nest began on page faults](page-faults-first.md). It now compares that run's answer as before, and looks for the tile in a second run without the governor.
+- `a_tile_does_not_fetch_a_line_for_each_jump_until_the_next_poll` allowed a line for every other jump. It is now `a_tile_fetches_nothing_for_a_loop_that_jumps`, allows none, and runs without the governor so that the tile runs at all.
+- `probes_miss_and_neither_scratch_nor_a_sweep_does` now tests the simulated pager, in which scratch leaves once for each window. The cache that it tested is gone, as is the rule of `the_growth_of_many_vectors_leaves_their_appends_to_cursors`, which went with it.

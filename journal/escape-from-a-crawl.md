@@ -47,6 +47,8 @@ A nest that walks lists can also look ahead for seconds without a report that co
 **Also open:** `tests/programs/speculation/containers.cpp`, held in the general tier in 48 MiB, took 49 s at aa677c28 and was stopped at 200 s at 12168ca7, in one run each.
 It moves no more bytes. It spends 146 s looking ahead at lines 32 and 34, where line 34 took 10 s before, and line 32 less than that. Its test was already slow at 7d034238, so the suspect is again that nothing switches a useless slice off.
 
+[A later page](page-faults-first.md) times `--learn-from`, and has the causes of these.
+
 ## Wrong guesses
 
 Each was found by the first runs of real programs, and by no simulated nest.

@@ -17,7 +17,7 @@ All figures are from 8-core machines, with 4 threads and 4 lenders. Runs there v
 | Leave it to the governor | It has 480 nests to learn about, one trial at a time, and the load was over before it had. |
 | **Simulate a small cache while profiling, and count each access's misses** | Chosen. Only a step to another page is looked up. |
 
-The [simulation](../crates/profiler/src/recency.rs) counts *lone misses*: those that read-ahead would not cover. In DuckDB they single out the
+The [simulation](../crates/profiler/src/recency.rs), which [is now the pager's](rules-of-the-planner.md), counts *lone misses*: those that read-ahead would not cover. In DuckDB they single out the
 probe and the insert of the hash join. A loop over a batch [gets a section](../crates/plan/src/planner/batches.rs) only if it has eight of them in each batch, or sweeps on for a megabyte.
 
 | Design, on DuckDB without jemalloc, at 8 GiB in 655 MiB | Load | All |

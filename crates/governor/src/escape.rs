@@ -20,7 +20,7 @@
 
 use std::time::Duration;
 
-use farside_abi::PAGE_BYTES;
+use farside_abi::{LINE_BYTES, PAGE_BYTES};
 
 use crate::paging::fetch::FIRST_RUN_PAGES;
 
@@ -149,8 +149,9 @@ impl Escape {
     }
 
     /// Begins on page faults, as its plan only fetches ahead of sweeps, which the pager does too.
-    pub fn page_sweeps_first(&mut self) {
+    pub fn page_sweeps_first(&mut self, local_bytes: usize) {
         self.way = Way::Paged;
+        self.filling_faults = u32::try_from(local_bytes / LINE_BYTES).unwrap_or(u32::MAX);
     }
 
     /// Begins on page faults, which should serve the nest once they have brought its tables into `local_bytes`.
@@ -216,6 +217,13 @@ impl Escape {
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
+                // General code never crawls, so nothing else would show that the plan's trouble has passed. The milder that was, the
+                // sooner the plan is tried again.
+                Some(cost) if (present, way) == (Way::General, Way::Planned) => {
+                    let planned_seconds = cost * f64::from(report.iterations);
+                    let hope = seconds * (seconds / planned_seconds).min(RENEWED_HOPE);
+                    (seconds - planned_seconds).max(hope).max(RENEWED_HOPE * crawl.max(idleness))
+                }
                 Some(cost) => (seconds - cost * f64::from(report.iterations)).max(RENEWED_HOPE * crawl.max(idleness)),
                 None if (present, way) == (Way::Paged, Way::Planned) => paging,
                 None => crawl,
@@ -253,7 +261,7 @@ impl Escape {
 
     /// What a plan that has never run would save. It is negative while page faults take less time than it would add.
     fn paging_seconds(&self, report: &Report) -> f64 {
-        report.waited.min(LONGEST_WAIT * report.waits).as_secs_f64() - self.plan_share * report.running.as_secs_f64()
+        report.waited.min(FAULT * report.waits).as_secs_f64() - self.plan_share * report.running.as_secs_f64()
     }
 
     /// What a way without buffers would save. It is negative unless they are used against their grain.
@@ -408,6 +416,14 @@ mod tests {
         let began = escape.price;
         assert!(run(&mut escape, 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
         assert_eq!(escape.price, 2.0 * began, "it has moved more than once");
+    }
+
+    #[test]
+    fn a_plan_comes_back_after_a_mild_crawl_that_has_passed() {
+        let mut escape = Escape::new(&Way::ALL);
+        run(&mut escape, 1, [(100, 2000, 20), GENERAL, CRAWLING]);
+        assert_eq!(escape.way(), Way::General);
+        assert!(run(&mut escape, 20, [HEALTHY, GENERAL, CRAWLING])[0] > 0.8);
     }
 
     #[test]

@@ -35,12 +35,11 @@ impl Governed {
             Switching::OnlyToGeneral => &[Way::Paged, Way::General],
         });
         // See journal/page-faults-first.md.
+        let local_bytes = Job::current().map_or(0, |job| job.cache.budget_bytes());
         match switching {
             _ if *governing == Governing::Off => {}
-            Switching::FromOriginal => {
-                escape.page_tables_first(Job::current().map_or(0, |job| job.cache.budget_bytes()))
-            }
-            _ if !relies_on_plan => escape.page_sweeps_first(),
+            Switching::FromOriginal => escape.page_tables_first(local_bytes),
+            _ if !relies_on_plan => escape.page_sweeps_first(local_bytes),
             _ => {}
         }
         match governing {

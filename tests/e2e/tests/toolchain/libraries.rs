@@ -77,11 +77,12 @@ fn a_loop_over_memory_that_the_untuned_caller_has_allocated_is_rewritten() {
                   farside tune --library libsum.so -- ./host 2 3 4";
     command("sh").args(["-ec", script]).arg(root().join("tests/programs/build/links")).current_dir(&folder).success();
     let larger = ["more"; 29];
-    let mut far = cluster.run(&["--local-memory=48MiB", "--stats=stats.json"], "./host");
-    assert_eq!(
-        far.args(larger).current_dir(&folder).success(),
-        command("./host").args(larger).current_dir(&folder).success()
-    );
+    let expected = command("./host").args(larger).current_dir(&folder).success();
+    // The governor begins a mere sweep on page faults, so only the second run must use its plan.
+    for option in ["--stats=governed.json", "--stats=stats.json --without=governor"] {
+        let options: Vec<_> = option.split(' ').chain(["--local-memory=48MiB"]).collect();
+        assert_eq!(cluster.run(&options, "./host").args(larger).current_dir(&folder).success(), expected);
+    }
     let stats = std::fs::read_to_string(folder.path().join("stats.json")).unwrap();
     assert!(stats.contains("\"stream\"") || stats.contains("\"tile\""), "{stats}");
 }

@@ -195,7 +195,16 @@ mod tests {
             let mut costs = Costs::default();
             Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
             let lines = [(site.to_owned(), costs)].into();
-            vec![Period { wall_seconds: 1.0, program_seconds: program_ns as f64 / 1e9, costs, lines }; seconds]
+            vec![
+                Period {
+                    wall_seconds: 1.0,
+                    program_seconds: program_ns as f64 / 1e9,
+                    costs,
+                    lines,
+                    ..Period::default()
+                };
+                seconds
+            ]
         });
         let mut detector = Detector::default();
         let step = |(second, period)| {
