@@ -10,7 +10,7 @@ A program counts as changed if accesses that make up over 0.2% of its heap acces
 | A long copy is a sweep only after 256 KiB | 0 | | Deleted |
 | Growing vectors do not spoil their appends | 0 | | Deleted: [the growth log](growth.md) serves those |
 | Small sites turn over sooner | 0 | | Deleted |
-| Blocks that were filled side by side are random | 1 | 1% of `card_velocity` | Deleted |
+| Blocks that were filled side by side are random | 1 | 1% of `card_velocity` | Deleted, and put back: `a_walk_of_two_hops_is_foreseen` failed without it, so a hundred programs are not all |
 | A second simulated cache, of 1/128 of the heap | 1 | Under 1% of `card_velocity` | Deleted: the pager's faults stand in for its misses, also in [pipelines](plan-engines.md), where that is untested |
 | A callee's nest is its own from 1,024 iterations | 1, with 4,096 | 1% of `care_pathways` | It is now a batch |
 | A governed loop has 128 accesses for each entry | 0, with 64 | Five programs govern another loop | It is now the brief loop's length |
@@ -29,4 +29,4 @@ Ten more numbers were the same idea under another name, and now use [the shared 
 
 **Wrong guess: that simulated faults could replace the shapes.** With "an access wanders if it does not fault" in place of the tests on its ranges, 23 programs changed.
 28% of `ledger_reconcile`'s accesses went to sectors, as a range that moves on faults each time that it moves. And with "a large site that does not fault is used in place", 16% of `tag_index` lost its gather:
-it looked served only because an earlier access of the same iteration had taken the fault. So the planner shrank by a hundred lines, and not by a thousand.
+it looked served only because an earlier access of the same iteration had taken the fault. So the planner lost a third of its tunables, but hardly any lines.

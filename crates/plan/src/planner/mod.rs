@@ -48,7 +48,9 @@ pub fn plan(profile: &Profile, outlines: &[Outline]) -> Plan {
     let mut program = Program::new(profile, outlines);
     let pipeline = batches::pipeline(&program);
     program.set_pipeline(pipeline);
-    let sites = Sites::new(profile, &program);
+    let mut sites = Sites::new(profile, &program);
+    let accesses: Vec<_> = program.functions().flat_map(|function| FarAccess::all(function, &sites)).collect();
+    accesses.iter().filter(|access| access.fills_many_blocks()).for_each(|access| sites.note_shuffled(access.site));
     let mut uses = vec![SiteUse::default(); sites.all().len()];
     let mut plan = Plan::default();
 

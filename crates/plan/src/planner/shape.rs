@@ -3,7 +3,7 @@
 use super::program::Function;
 use super::sites::Sites;
 use super::whole;
-use crate::scales::{LOCAL_SHARE, MIN_SAMPLES, MOVES_PER_FAULT, TINY_SHARE};
+use crate::scales::{LOCAL_SHARE, MIN_SAMPLES, MOVES_PER_FAULT, NEGLIGIBLE_RATIO, TINY_SHARE};
 use crate::{AccessOutline, AccessProfile, Layout, SiteId};
 use std::collections::BTreeMap;
 /// An access that jumps in this share of its bursts is judged by those alone.
@@ -122,7 +122,36 @@ impl<'a> FarAccess<'a> {
             is_harmless: false,
         };
         access.shape = access.classify(sites.peak_bytes());
+        if sites.all()[site.index()].is_shuffled {
+            access.shape = access.among_shuffled_blocks();
+        }
         Some(access)
+    }
+
+    /// The scan of a long list passes for a sweep, and searches of a short one for a range that moves on. But if the next list lies
+    /// anywhere, a tile would fetch a whole line for each.
+    fn among_shuffled_blocks(&self) -> Shape {
+        let page_faults = self.profile.page_faults as f64;
+        match self.shape {
+            _ if self.layout().is_some() || self.outline.width.is_none() => self.shape,
+            Shape::Sweep { run_bytes, .. } if page_faults * f64::from(NEGLIGIBLE_RATIO) > self.moves() => {
+                Shape::Random { run_bytes }
+            }
+            Shape::Wander { range_bytes } if range_bytes < SWEEP_RUN_BYTES && page_faults > MIN_SAMPLES.into() => {
+                Shape::Random { run_bytes: range_bytes }
+            }
+            other => other,
+        }
+    }
+
+    /// Whether it appends to the blocks of an arena in turns, and so writes much of its site.
+    pub fn fills_many_blocks(&self) -> bool {
+        let motion = &self.profile.motion;
+        self.outline.kind.writes()
+            && self.layout().is_none()
+            && matches!(self.shape, Shape::Cursors { .. } | Shape::Random { .. })
+            && motion.forward < (1.0 - MOST) * motion.touches
+            && self.touches * self.width() * SPARSE_RECORDS > self.site_bytes
     }
 
     pub fn is_hot(&self) -> bool {
