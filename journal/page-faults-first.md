@@ -65,6 +65,13 @@ Single runs on crowded hosts, each job on four cores of its own, at the same siz
 
 A slice with nothing to fetch also rests if its pinned objects fit in the processor's cache. That has not been timed.
 
+Under a load of 200 on 32 cores its test, with the tuning, still took 394 s. It had taken 295 s under a like load without these mends, so they are no cure for crowded cores.
+
+## A verdict that stuck on crowded cores
+
+`a_tile_that_uses_little_of_its_lines_gives_up` once kept its plan for 600 s under that load. By reading, a tile retired its lines outside the time that counted as a wait, so crowding made that look like the program's own work, which excuses a crawl.
+The whole step now counts as the wait, and that nest begins on page faults, whose waits are counted and not timed. The failure was not reproduced.
+
 ## What failed
 
 | Guess | What happened |
