@@ -17,15 +17,12 @@ use farside_abi::{AccessSlot, Nest};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::frame::Frame;
-use crate::governing::meter::OriginalMeter;
+use crate::governing::meter::{OriginalMeter, TURN};
 use crate::job::Job;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
 use crate::shared::alarm;
 use crate::{frame, nests};
-
-/// Nests that take turns more quickly than this are parts of one phase.
-pub(crate) const TURN: Duration = Duration::from_millis(100);
 
 struct ThreadFrame {
     frame: NonNull<Frame>,

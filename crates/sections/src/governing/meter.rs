@@ -14,12 +14,13 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::ways::Governed;
 use crate::job::Job;
-use crate::thread::TURN;
 
 /// The time between reports. It is also the longest that a signal or a change of way should wait.
 const REPORT_GAP: Duration = Duration::from_millis(1);
 /// What a thread asks for or declines at a report holds for this long, unless a later report renews it.
 pub(crate) const RENEWAL: Duration = REPORT_GAP.saturating_mul(4);
+/// Nests that take turns more quickly than this are parts of one phase.
+pub(crate) const TURN: Duration = Duration::from_millis(100);
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
 const MAX_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
 
