@@ -97,7 +97,7 @@ By hand, ranking took 9.09, 8.73 and 8.47 s with messages of 1 MiB, 256 KiB and 
 
 So chunks are 256 KiB again, and four of them go in one send. When the loop reaches a chunk, its reply is [redirected](../crates/store/src/channel.rs) to the buffer that the loop has just left. A partition's sends no longer take the replies in early.
 
-The settings were tried in turn, three times each, at the commit "Try settings of the bulk path", which the next one reverts. Same machine and cluster as above; medians.
+The settings were tried in turn, three times each, at 2d4ff8e6, which the next commit reverts. Same machine and cluster as above; medians.
 
 | | Ranking's wait for `sources`, core-s | Its kernel time | Both partitions, s | Adjacency lists, s | In all, s |
 |---|---|---|---|---|---|
@@ -121,6 +121,26 @@ The settings were tried in turn, three times each, at the commit "Try settings o
 - A lender grows its table of descriptors at its start. One doubling took a process with threads 35 to 48 ms here.
 - A wait no longer sweeps the records of all lenders.
 
+### All of them together
+
+By the rules of `bench/slowdown`: 16 GiB, 16 threads, 120 lenders, 100 Gbit/s, the busiest killed. Three alternating runs on a quiet machine of 32 EPYC cores. Every answer was right.
+
+| | cbba5d70 | a1e200fd |
+|---|---|---|
+| `pagerank`, seconds | 21.5, 22.0, 21.4 | **19.8, 20.7, 19.6** |
+| Its slowdown | 2.02x, 2.06x, 2.07x | 1.70x, 2.01x, 2.00x |
+| All-local, seconds | 10.6, 10.7, 10.3 | 11.6, 10.3, 9.8 |
+| Building; ranking | 8.1-8.2; 11.4-12.1 | 7.3-7.7; 10.6-11.4 |
+| The wait in counting degrees, core-s | 7.2-7.8 | 2.7-2.8 |
+| Sends, thousands | 260-261 | 234-240 |
+| Lenders' processor time, of the all-local job's | 0.90-0.93 | 0.77-0.92 |
+| `rollup`, seconds | 9.6, 9.7, 9.5 | 9.7, 9.7, 9.3 |
+| Its slowdown | 1.40x, 1.30x, 1.63x | 1.29x, 1.37x, 1.44x |
+
+`pagerank` gains 8% by the clock, and is still far from 1.5x. `rollup` gains nothing: its ratio only follows its all-local time, which ranged from 5.8 to 7.5 s. So the quicker unpacking of zeros has shown no gain.
+Degrees had lost 0.1 to 0.4 s at random, with idle lenders, in every setting above. We put its cure down to the table of descriptors, which was not yet grown there.
+The storm met its marks twice at 3 GiB, with pauses of 16 to 35 ms. The flood, 16 lenders and the slow link were not run again.
+
 ### Lanes, and the bounds
 
 Lanes are now in `store`, and [one module](../crates/store/src/in_flight/mod.rs) derives the windows, the sockets' sizes and a lane's limits. That saved no lines: lanes need six things of the cache, which became a trait.
@@ -134,6 +154,8 @@ A request still has four records, and four places group by slab.
 
 ### Next
 
-1. A tile that is only read could lie in private frames, behind a view. That spares the fingerprints and the flushes of mappings: about 0.4 s of the adjacency lists.
-2. The first reads of an object on 120 lenders lose 0.1 to 0.4 s at random (degrees: 0.49-0.78 s, against 0.42 on 16), while the lenders are idle. A suspect, not confirmed: a new socket is made under the pool's lock, by way of two other threads.
+1. **Ranking loses about 2 s that no wait explains.** It takes 10.6-11.4 s against 7.1-7.9 all-local, and its streams' waits, copies included, are 1.4 s of that. On 16 lenders it took 9.3 s in one run.
+   So the program's own loop is slower among 120 lenders. Find out whether `share` is still in huge pages there, and how much of the last-level cache the lenders take.
+2. A tile that is only read could lie in private frames, behind a view. That spares the fingerprints and the flushes of mappings: about 0.4 s of the adjacency lists, by estimate.
 3. The adjacency lists' rewritten loop takes perhaps 1.7 times the stock one's time, and prefetches nothing.
+4. A new socket is made under the pool's lock, by way of two other threads. Its cost has not been measured.
