@@ -828,6 +828,7 @@ before each lender leaves, and the check is of the other job's agent. The outsid
 Its first form had up to 120,000 trips, where the other idioms have 30,000 because each trip may cost a fault. Under a random plan seed 4 took 59,000 faults there, and overran the limit of five minutes
 on cores that were twelve times oversubscribed. No answer was wrong. It now has up to 15,000 trips. The first form was never on the main branch, and no limit or seed has changed.
 The shorter form overran that limit too under the same load, with 21,000 faults at 4 ms a wait. The same executable took 12 s on quieter cores, and was right.
+Seed 6's run and seed 10's tuning overran it in that campaign too. All three were run once more, unchanged, at a third of the load, and agreed with their stock builds.
 
 
 ## Sweeps begin on page faults

@@ -44,6 +44,14 @@ Each figure is one run at 2 GiB on a crowded machine, so a difference of under a
 Whole runs, before and after: `link_scores` 2.5x to 1.7x, `citation-hits` 2.3x to 1.7x, `supplier-exposure` 2.7x to 2.3x, `cdr_rating` 2.9x to 2.1x, and `churn-features` from over 11x to 5.2x.
 `customer-dedup` did not change. `ledger_reconcile` took 26 s for 23, with the same sections. The core jobs' counts are as recorded.
 
+Three of them were then timed alternately with 72056f73, on three new seeds. That build lacked only the log for too many cursors. Seconds:
+
+| | All local | Before | After |
+|---|---|---|---|
+| `link_scores` | 5.3 to 5.5 | 11.5, 12.5, 13.5 | 8.0, 8.0, 8.2 |
+| `citation-hits` | 6.1 to 7.4 | 12.1, 13.1, 12.4 | 10.1, 10.0, 10.9 |
+| `cdr_rating` | 1.6 | 4.4, 4.4, 4.5 | 3.5, 3.5, 3.6 |
+
 ## What failed
 
 **The sender first waited for each log's replies,** as it does for overdue stores. It held the log's lock meanwhile, and a transposition has two logs. `link_scores`' matrices took 9.0 s, against 7.7 without it.
