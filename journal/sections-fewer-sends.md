@@ -41,7 +41,9 @@ The trigger was not traced. Calm runs often have 1 to 3 s of page faults on the 
 - The loop gets there two batches later, when another thread has had the line evicted. Its fault maps the line again, and the gather, having asked once, now stays with it.
 - A tenth of a second of that is a crawl. The plan's remembered cost is then that of its bad start, and hope counts only while the general version itself crawls. So the nest never returns.
 
-Two cures follow: a gather that only reads could copy records from a line that is mapped but not pinned; and a plan that was left within its first moments should be tried again.
+Five runs at 4 GiB, with 16 threads and 60 lenders on 16 cores of a Xeon, had no such faults and no escape. So the guess is unconfirmed.
+
+Two cures would follow: a gather that only reads could copy records from a line that is mapped but not pinned; and a plan that was left within its first moments should be tried again.
 
 ## Built, and taken back
 
@@ -84,4 +86,12 @@ A lender that completes a probe; and stragglers that ride in other threads' send
 
 ## Hot slabs
 
-The outside scenario `hot-slab` held at 72056f73, on seed 1. But it met no hot spot: its lenders are never [saturated](store-hot-means-saturated.md), so it probably no longer tests extra copies. `bench/fleet/hot` has still not been run under that rule.
+The outside scenario `hot-slab` held at 72056f73, on seed 1. But it met no hot spot: its lenders are never [saturated](store-hot-means-saturated.md), so it probably no longer tests extra copies. 
+`bench/fleet/hot --cases one-minute --defences balancing` ran once, on 16 cores of a shared Xeon. **The hot lenders are still relieved, but the run missed its marks:**
+
+| Skew | The busiest lender's share | Speed in the first three steps of 5 s | The reads took |
+|---|---|---|---|
+| One key | 0.9% | 22%, 72%, 100% | 1.09x |
+| A range | 1.0% | 20%, 69%, 93% | **1.32x** |
+
+Other work came to the same cores near the end. The range's last four steps ran at about half speed, and so did the even reads after them: 595 MB/s, from 1,246. So the links were not 90% full, and it needs a run on a quiet machine.

@@ -23,7 +23,7 @@ A bottleneck in a switch shows at neither end's queue, and is not found.
 The study's `join` on 120 lenders copied 1.7-15 GB, and a run of 8 threads at 8 GiB had copied 12 GB and sent 1.9 million requests when it was stopped after 27 s.
 With no slab spread, that job sends 0.64-0.81 million and takes 15-17 s. Those runs had [narrow stripes](store-gathered-objects-stay.md) too, and a job that ignored what lenders said of saturation.
 
-**Not measured yet:** that no lender of `join` says so at the full size; `bench/fleet/hot` and `bench/fleet/skewed` under the new rule; and a real link that is full. Two thirds was chosen on paper.
+One disturbed run of `bench/fleet/hot` [showed its lenders relieved](sections-fewer-sends.md#hot-slabs). **Not measured yet:** that no lender of `join` says so at the full size; `bench/fleet/skewed` under the new rule; and a real link that is full. Two thirds was chosen on paper.
 
 **A wrong guess:** a round passed over a lender that it was asking anyway, if 128 KiB were queued there. With two batches in flight and the streams' chunks, that was usual, and both copies were asked. Now only the round's own bytes count.
 
