@@ -36,7 +36,25 @@ Each program's output was compared with its stock build's.
 | Limits on memory, and changes of user | 4 limits, 3 kinds of program and 10 ways to start it; 14 ways to change user, in small, far and static processes |
 | Static steps and reruns | 18 other ways to start one, such as `vfork`, a `memfd`, a script, the loader and a daemon |
 
+## The outside check of the promises
+
+It ran from a copy with two changes. A `null` in `status` no longer crashes its judge, and never passes for safe. And `jobs-given-up` wakes its suspended job after 8 s, as a rerun now waits for one.
+
+| Commit | Seed | Scenarios | Result |
+|---|---|---|---|
+| 545040c9 | 88101 | 11, `agent-lost` and `faults-overlap-suspended` among them | All held: 2,544 answers and 84 faults |
+| 88f5b57d | 91723 | All 57 | **55 held, and two did not.** None of the 26,740 answers, under 285 faults, was wrong |
+
+In `family` and `faults-overlap-family` the job ended with status 78, as the lenders had no room for the old bytes that its forked workers could still read.
+
+- **It repeats,** and is older than the faster paths: at 72056f73 both end in the same way on that seed, within five requests of the same place. There a worker's sync also failed with `ENOMEM`.
+- **The cluster was full.** That seed keeps three snapshots alive while the heap is rewritten, and [each can cost the whole heap again](../docs/jobs/sizing.md). `family` had used 1,748 of 2,240 MiB, with 448 kept for repair.
+- **With lenders twice as large,** both held, and took at most 1,932 and 2,304 MiB. That was a diagnosis, and does not make them pass.
+- **It stays open.** A `fork` reserves no room for those bytes, and a store cannot be refused. So a full cluster ends the job, where promise 5 would have it refuse an allocation. Whether all that room was needed was not worked out line by line.
+
 ## Wrong guesses
+
+The [copies ahead of a sweep](fork-keepers.md) were first blamed for those two ends, and for the crawl beside forks. All three are older.
 
 Two alarms were the tests' own. The checker reported stale cells in a table of 1,200 MiB, but its client has room for the picks of 1,024, and crashed on the same requests without Farside. It now refuses such a table.
 And a sum differed from a stock build that had been compiled without `-march=native`.
