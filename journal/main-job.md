@@ -67,3 +67,32 @@ integers of a stream on the lender. Summing `a[b[i]]` on the lenders was rejecte
 
 The host was disturbed during the first run of each commit, which slowed the all-local runs too. That does not explain all of `join`'s 41.9 s: it read 50.5 GB, where the other five read under 40.
 A wrong [escape](escape-from-a-crawl.md) would look so, but its statistics were not kept. `pagerank` gained only 4% by the clock. Lenders still take 0.9 to 1.5 times the local job's processor time in the calm runs, where the aim is 0.8.
+
+## After warm buffers, shorter loops, and page faults first
+
+The same setting and machine, with three alternating runs. No run was wrong. **The core jobs did not gain, and `pagerank` lost.**
+
+| | 72056f73 | Far seconds | 88f5b57d | Far seconds |
+|---|---|---|---|---|
+| `join` | **3.62x**, 2.16x, 1.98x | 39.3, 20.6, 18.7 | 2.29x, 1.99x, 2.27x | 22.4, 18.0, 21.6 |
+| `rollup` | 1.56x, 1.64x, 1.73x | 9.6, 9.4, 9.7 | 1.65x, 1.72x, 1.51x | 9.7, 9.1, 8.9 |
+| `pagerank` | 2.24x, 2.19x, 2.18x | 22.6, 20.5, 20.8 | 2.16x, 2.34x, 2.40x | 22.3, 21.9, 23.7 |
+
+[The bulk path's changes](store-cost-of-bulk.md) alone had taken `pagerank` from 21.5 s to 19.8. It now reads 12 to 14% of its bytes by page faults, where it read none.
+So the likely cause is that [nests with only tiles begin on page faults](page-faults-first.md). That rule was tried with 4 threads, where `pagerank` did not lose. It was not timed apart with 16.
+No run of `join` took twice as long, but three cannot show that [its wrong escape](sections-fewer-sends.md#the-slow-runs) is cured. Lenders took 0.9 to 1.6 times the local job's processor time.
+
+Six other programs ran in the same turns, at 4 GiB with 4 threads, four at a time. Each commit tuned its own. Their all-local times varied by up to a half, so compare the seconds.
+
+| Far seconds | 72056f73 | 88f5b57d | Its slowdowns |
+|---|---|---|---|
+| `basket-affinity` | 15.1, 12.8, 12.7 | 10.7, 11.3, 10.4 | 1.6-1.9x |
+| `click-sessions` | 10.5, 9.4, 9.2 | 8.5, 7.6, 7.9 | 3.3-4.6x |
+| `cdr_rating` | 7.0, 6.7, 6.7 | 5.8, 6.0, 6.2 | 2.2-2.7x |
+| `roaming_settlement` | 29.9, 36.0, 34.3 | 28.6, 27.7, **38.1** | 3.4-4.6x |
+| `order-revenue` | 15.5, 12.5, 14.0 | 13.3, 14.5, 14.4 | 2.8-3.0x |
+| `trade-marks` | 10.4, 9.0, 8.9 | **12.2, 12.0, 10.9** | 3.4-3.7x |
+
+`trade-marks` lost a third, and reads 10% by faults where it read 4%. `call-rating` and `seller-trust` did not build on that machine, at either commit; the cause was not kept.
+
+**Next:** time `pagerank` and `trade-marks` with that rule taken back, and keep it only for the nests that gain.

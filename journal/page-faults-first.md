@@ -82,3 +82,7 @@ The whole step now counts as the wait, and that nest begins on page faults, whos
 | A slice without pinned objects can rest | One that only forecasts then never began. A test found that |
 | A failed try shows what page faults cost | After a write buffer, `basket-affinity`'s transposition took 155 µs an iteration on them, as every page was on the lenders. It has to begin there |
 | A learning nest may risk a sixteenth of its time | It saved a tunable, and broke the bound on a good plan's second night |
+
+## What it costs elsewhere
+
+On a quiet machine, [`pagerank` with 16 threads and `trade-marks` lost](main-job.md#after-warm-buffers-shorter-loops-and-page-faults-first) in the commit that has this rule, and both read more by faults. `basket-affinity` gained a sixth there, and not two thirds.
