@@ -59,6 +59,7 @@ regress: build userfaultfd
 	$(WITH_RUST) bench/regress $(REGRESS)
 
 bench: build userfaultfd
+	@scripts/prerequisites --benchmarks
 	$(WITH_RUST) bench/publish $(BENCH)
 
 packages: build

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A study of the ten programs of `bench/unseen` (e301a37, 4 GiB, 8% local, 4 threads) split 2,600 thread-seconds of overhead. Over half was not the general tier's own cost:
+A study of the ten programs of `bench/programs/unseen` (e301a37, 4 GiB, 8% local, 4 threads) split 2,600 thread-seconds of overhead. Over half was not the general tier's own cost:
 
 | Cause | Share |
 |---|---|

@@ -53,7 +53,7 @@ A file that stands alone now makes an inline function private if no other file, 
 [That was too little](bugs/later-librarys-rounding-mode-is-lost.md): a function of integers can feed its caller's arithmetic. Now a file gets private copies only if LLVM can learn nothing
 about any of its floating-point numbers, as when they all come from a clock. A file with other arithmetic keeps the stock build's calls.
 
-`dijkstra` has e301a37's plan again. We compared `farside explain` with e301a37's for the six programs of `bench/unseen` in C and C++, and six more of the corpus, at `--mb 32`.
+`dijkstra` has e301a37's plan again. We compared `farside explain` with e301a37's for the six programs of `bench/programs/unseen` in C and C++, and six more of the corpus, at `--mb 32`.
 Eleven have as many sections as before. `ledger_reconcile` has 18 for 14, in loops with under 2% of its far accesses. Nothing was timed, and only `dijkstra` was compared again under the stricter rule.
 
 The rule had also caught Rust's `core`, which formats such numbers, so tuning no longer followed a loop into it: `name_totals` lost one of its 21 sections. Rust's objects are now left out, and it has 21 again.

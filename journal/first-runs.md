@@ -1,8 +1,8 @@
 # Ten more programs, and what their first run showed
 
-**The question.** `bench/unseen` had guided the work on cliffs and on the general tier, and its median had fallen from 6.8x to about 3.4x. Did that carry over to programs that nobody had studied?
+**The question.** `bench/programs/unseen` had guided the work on cliffs and on the general tier, and its median had fallen from 6.8x to about 3.4x. Did that carry over to programs that nobody had studied?
 
-**It did not.** [Ten new ones](../bench/first-runs/README.md) ran once each on a quiet machine, at 4 GiB with 8% local and 4 threads, four at a time. Every run that ended was right.
+**It did not.** [Ten new ones](../bench/programs/README.md#first-runs) ran once each on a quiet machine, at 4 GiB with 8% local and 4 threads, four at a time. Every run that ended was right.
 
 | | e301a37: all-local, far, s | Slowdown | 44a6401d | Slowdown |
 |---|---|---|---|---|
@@ -69,7 +69,7 @@ By our reading, an iteration then held a whole branch of the recursion, and gene
 | Runs in which reports ceased, and the sort had not ended after 45 s | 2 of 3 | 0 of 3; the sorts took 14.7-15.0 s |
 | Overhead that counted towards that trial | 0.15 and 0.23 s just before it | Under 0.01 s |
 
-**This removes the reason for the trial, and not the trap.** General code still cannot be left in the middle of a callee. The fix was not timed at 4 GiB, nor on `bench/unseen`. `trade-marks` and `click-sessions` were not looked at.
+**This removes the reason for the trial, and not the trap.** General code still cannot be left in the middle of a callee. The fix was not timed at 4 GiB, nor on `bench/programs/unseen`. `trade-marks` and `click-sessions` were not looked at.
 
 ## `audience-reach`: tiles over small blocks
 
@@ -87,7 +87,7 @@ Its `reach` phase visits bitmaps of some 30 KB that lie all over an arena. A til
 So the 49.6 s above did not recur, and tuning still makes this program slower: general code and its loads remain in the profile.
 
 **What it costs.** These ran at 1 GiB with the wider rule. `tag_groups` took about 15% longer, so that rule was narrowed; it was not run again. `spill_join` read 2 to 23% more, and took 9.1, 8.0, 5.6 and 8.9 s against 6.0, 6.7, 5.4 and 9.6.
-Its tiles are planned, so that loss probably remains. `chunked_frame`, `csv_frame`, `string_frame`, `string_join` and `mutual_friends` read the same, and `tag_index` 14% less. `bench/unseen` was not run.
+Its tiles are planned, so that loss probably remains. `chunked_frame`, `csv_frame`, `string_frame`, `string_join` and `mutual_friends` read the same, and `tag_index` 14% less. `bench/programs/unseen` was not run.
 
 ## `basket-affinity`: no cause found
 

@@ -7,7 +7,7 @@ Every run that ended gave the right output, and kept under the cap.
 
 ### Ten new programs, at their first run
 
-**The mark is missed.** It asks for none over 10x, and a median within 3x. Four of [these](../bench/unseen/README.md) are over 10x, and the median is 6.8x.
+**The mark is missed.** It asks for none over 10x, and a median within 3x. Four of [these](../bench/programs/README.md#unseen) are over 10x, and the median is 6.8x.
 Nothing has been mended for them, and we have not looked at where their time goes.
 
 | Program | All-local, far | Slowdown |

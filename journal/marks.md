@@ -18,7 +18,7 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 | Stock `pandas_orders`, `pandas_many_to_many`, `numpy_sort` | 2.5x | 1.5, 3.0, 1.3, single runs. A slow all-local input flatters the first and last | The same |
 | Tuned `scipy_pagerank`, `pandas_orders`; `igraph_pagerank`, `pandas_many_to_many`, at 4 GiB | 2x; 3x | 1.60 (one run), 1.74-1.83; not timed whole on one machine, 4.2-4.6, where stock takes 3.1-3.6 | d64ac197 |
 | Tuned group-by; `bincount` | 4x | 3.2; 9.1, single runs | d64ac197 |
-| `bench/unseen`, 4 GiB, 4 threads | Median 3x, all within 10x | Seven take 1.7-4.0x. Three have no figure; counting them as slower, the median is 3.4x | b852ca9f |
+| `bench/programs/unseen`, 4 GiB, 4 threads | Median 3x, all within 10x | Seven take 1.7-4.0x. Three have no figure; counting them as slower, the median is 3.4x | b852ca9f |
 | A sector in the general tier | 0.4 µs | About 1 µs, on a busy machine | [Pruning](pruning-twins.md) |
 | An empty lender's share; pairs that share data | 3 times; a tenth | 0.5-2.3 times; 3-5%. In the simulator only | [One placer](store-one-placer.md) |
 | 1,000 idle lenders; 200 jobs at once | 2 cores; all admitted | 1.27 cores; all admitted. One run each | [etcd](fleet-reruns-and-etcd.md) |
@@ -32,7 +32,7 @@ Each mark's latest figure, and the commit that it was measured on. Slowdowns are
 | Tunables in the crates that decide speed | Under 300 | 490, from 470 | b852ca9f |
 | CI on 32 cores | 12 minutes | **Met:** 7 minutes, beside other work | 40d21504 |
 
-## `bench/unseen` on b852ca9f, against 1229e506
+## `bench/programs/unseen` on b852ca9f, against 1229e506
 
 Alternately, three runs each, with four programs side by side on 8 cores each. Every run that ended was right. The work between the commits was guided by these programs, so they are no longer unseen.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-After [strands](strands.md), a sector cost the general tier 0.5 to 3 µs of a thread's time. The mark is 0.4, and 3x for the median of `bench/unseen`.
+After [strands](strands.md), a sector cost the general tier 0.5 to 3 µs of a thread's time. The mark is 0.4, and 3x for the median of `bench/programs/unseen`.
 
 **Both marks are still missed.** A sector costs about 1 µs. Phases that sort or sum each group gained a third or more; the joins gained little.
 

@@ -1,6 +1,6 @@
 # Five programs' first runs
 
-Programs that Farside was improved on say little of the next user's. So [these five](../bench/second-runs/README.md) were written without reading the pass, and were kept from those who changed it.
+Programs that Farside was improved on say little of the next user's. So [these five](../bench/programs/README.md#second-runs) were written without reading the pass, and were kept from those who changed it.
 
 At 12168ca7, by the rules of `bench/slowdown`: 4 GiB, 8% local, 4 threads, 4 lenders. One run each, three at a time on 32 cores that had one other small job. Each run that ended was right.
 

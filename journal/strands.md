@@ -5,7 +5,7 @@
 The [general tier](general-tier.md) ran a twin over its window once for each level of dependent loads, and a window could touch only 1,024 to 2,000 sectors.
 In the join of `claims_adjudication`, a twin took 7 to 9 steps for each real one, a round brought 120 to 250 sectors, and a sector cost about 2 µs of a thread's time. The mark is 0.4 µs.
 
-**The mark is missed.** A sector now costs 0.53 µs at best, and 0.8 to 3 µs in `bench/unseen`, on a crowded machine. Deep chains gain most, and **one shallow loop over mapped tables, in `roaming_settlement`, takes [about a sixth more processor time](#the-shallow-loop).**
+**The mark is missed.** A sector now costs 0.53 µs at best, and 0.8 to 3 µs in `bench/programs/unseen`, on a crowded machine. Deep chains gain most, and **one shallow loop over mapped tables, in `roaming_settlement`, takes [about a sixth more processor time](#the-shallow-loop).**
 
 Unless another setting is named, figures are **single runs** with 3 threads, and 4 lenders on 2 cores, on a machine whose other cores were busy. A miss took 65 to 150 µs there.
 
@@ -70,7 +70,7 @@ judged against about the last second. We saw the flaw in a trace, and have not s
 
 ## Whole programs
 
-The times are **single runs** on the crowded machine. No run on a quiet machine or at 4 GiB was made, so nothing here shows that a mark for `bench/unseen` is met.
+The times are **single runs** on the crowded machine. No run on a quiet machine or at 4 GiB was made, so nothing here shows that a mark for `bench/programs/unseen` is met.
 
 | Program | Before | After |
 |---|---|---|

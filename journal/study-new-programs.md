@@ -1,6 +1,6 @@
 # Why new programs were slow
 
-All twenty programs of `bench/first-runs` and `bench/unseen` ran on 902e5cdf, at 2 GiB and 8% local, with 4 threads and 4 lenders. The cores were crowded, so figures are processor seconds of single runs, and like runs differ up to twofold.
+All twenty programs of `bench/programs/first-runs` and `bench/programs/unseen` ran on 902e5cdf, at 2 GiB and 8% local, with 4 threads and 4 lenders. The cores were crowded, so figures are processor seconds of single runs, and like runs differ up to twofold.
 The median slowdown was 3.4x, or 4.6x by the clock. Simulated ideal caches gave a median floor of 1.3x.
 
 | Cause of the 1,297 s above the floor | Share | Detail |

@@ -1,6 +1,6 @@
 # Study: where ten new programs' time goes
 
-Of e301a37, with `bench/unseen` at 4 GiB, 8% local, 4 threads. Mostly single runs on an overloaded machine: trust the counts, and ratios above 2.
+Of e301a37, with `bench/programs/unseen` at 4 GiB, 8% local, 4 threads. Mostly single runs on an overloaded machine: trust the counts, and ratios above 2.
 
 | Program | e301a37 | Best with any patch | Floor (estimate) |
 |---|---|---|---|

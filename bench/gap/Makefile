@@ -8,8 +8,8 @@ JOBS = bc bfs cc pr_spmv sssp tc
 all: $(JOBS)
 
 $(JOBS): $(OUT)/gapbs/src
-	$(CC) -O3 -c ../first-runs/common/job.c -o $(OUT)/$@-job.o
-	$(CXX) $(CXXFLAGS) -DKERNEL_$@ '-DKERNEL_FILE="$@.cc"' -isystem $< -I../first-runs/common main.cpp $(OUT)/$@-job.o -o $(OUT)/$@
+	$(CC) -O3 -c ../programs/first-runs/common/job.c -o $(OUT)/$@-job.o
+	$(CXX) $(CXXFLAGS) -DKERNEL_$@ '-DKERNEL_FILE="$@.cc"' -isystem $< -I../programs/first-runs/common main.cpp $(OUT)/$@-job.o -o $(OUT)/$@
 
 $(OUT)/gapbs/src:
 	rm -rf $(@D)

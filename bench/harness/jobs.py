@@ -1,4 +1,4 @@
-"""Building and tuning a program of bench/jobs or bench/corpus, with the commands that a user types."""
+"""Building and tuning a program of bench/jobs or bench/programs, with the commands that a user types."""
 
 import subprocess
 from pathlib import Path

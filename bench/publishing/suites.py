@@ -50,6 +50,6 @@ SUITES = {
         "--lenders 4 --mapped 2.5 --tune-packages",
         {"tuned": ""},
     ),
-    "unseen": strangers("unseen"),
-    "first": strangers("first-runs"),
+    "unseen": strangers("programs/unseen"),
+    "first": strangers("programs/first-runs"),
 }

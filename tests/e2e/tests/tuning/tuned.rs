@@ -40,9 +40,9 @@ macro_rules! programs {
 }
 
 programs!("bench/jobs": join, rollup, pagerank, graph_rank, #[ignore = "tuning polars takes minutes"] polars_join);
-programs!("bench/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
-programs!("bench/corpus": friend_lists, group_by, mutual_friends, order_totals, radix_join, shortest_paths, url_counts);
-programs!("bench/corpus":
+programs!("bench/programs/corpus": asof_join, bfs, chained_join, merge_join, push_rank, record_sort, user_visits);
+programs!("bench/programs/corpus": friend_lists, group_by, mutual_friends, order_totals, radix_join, shortest_paths, url_counts);
+programs!("bench/programs/corpus":
     #[ignore = "for the soak"] arg_sort,
     #[ignore = "for the soak"] batch_join,
     #[ignore = "for the soak"] bitmap_bfs,
@@ -109,13 +109,13 @@ const THRASHERS: [&str; 2] = ["neighbour_sets", "shard_totals"];
 
 #[test]
 fn the_thrashers_locally() {
-    check_all("bench/corpus", &THRASHERS, &[]);
+    check_all("bench/programs/corpus", &THRASHERS, &[]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn the_thrashers_on_far_memory() {
-    check_all("bench/corpus", &THRASHERS, &[String::new()]);
+    check_all("bench/programs/corpus", &THRASHERS, &[String::new()]);
 }
 
 #[test]

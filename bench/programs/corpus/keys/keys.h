@@ -1,7 +1,7 @@
 // Uniform and skewed keys for the C and C++ programs, on top of what the benchmark jobs share.
 #pragma once
 
-#include "../../jobs/common/job.h"
+#include "../../../jobs/common/job.h"
 
 // Maps uniform random bits to [0, bound).
 static inline uint64_t below(uint64_t bits, uint64_t bound) {
