@@ -10,7 +10,7 @@ from publishing.suites import SUITES
 
 MARK = 1.5
 # A comment that names a suite, and the table under it.
-TABLE = re.compile(r"^(<!-- suite: (\w+) -->\n)(?:\|.*\n)*", re.MULTILINE)
+TABLE = re.compile(r"^(<!-- suite: ([\w-]+) -->\n)(?:\|.*\n)*", re.MULTILINE)
 
 
 def median(runs: list[Run]) -> Run:

@@ -4,8 +4,12 @@ import shlex
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.jobs import phony_targets
+
 BENCH = Path(__file__).resolve().parents[1]
 CORE = ["join", "rollup", "pagerank"]
+NIGHT = "--lenders 120 --job-bandwidth 100Gbit/s --kill-lender"
+PYTHON = "--lenders 4 --mapped 2.5"
 
 
 @dataclass(frozen=True)
@@ -15,18 +19,21 @@ class Suite:
     jobs: list[str]
     # These decide how the jobs are tuned, so all cases share them.
     options: str
-    # Each case's further options for bench/slowdown.
+    # Each case's further options for bench/slowdown. The first case is the one that is built and tuned.
     cases: dict[str, str]
-    # For one job and its lenders. A machine that has more runs several jobs side by side.
+    # For one job and its lenders, which commit their capacity when they start. A machine that has more runs several jobs side by side.
     cores: int = 8
+    memory_gib: int = 17
 
     def arguments(self, case: str) -> list[str]:
-        return ["--jobs", str(BENCH / self.folder), *shlex.split(f"{self.options} {self.cases[case]}")]
+        return ["--jobs", str(BENCH / self.folder), *shlex.split(f"--give-up 10 {self.options} {self.cases[case]}")]
 
 
-def strangers(folder: str) -> Suite:
-    jobs = sorted(path.name for path in (BENCH / folder).glob("*/") if path.name not in ("common", "target"))
-    return Suite(folder, jobs, "--lenders 4 --give-up 10", {"tuned": ""})
+def programs(name: str) -> Suite:
+    """Every program of one set of bench/programs."""
+    folder = f"programs/{name}"
+    jobs = sorted(job for job in set(phony_targets(BENCH / folder)) - {".PHONY:", "all"} if "/" not in job)
+    return Suite(folder, jobs, "--lenders 4", {"tuned": ""})
 
 
 SUITES = {
@@ -36,20 +43,21 @@ SUITES = {
         "--mb 16384 --threads 16",
         {
             "16 lenders": "--lenders 16",
-            "120 lenders and a kill": "--lenders 120 --job-bandwidth 100Gbit/s --kill-lender",
+            "120 lenders and a kill": NIGHT,
+            "the same with TLS": f"{NIGHT} --tls",
             "slow link": "--lenders 16 --job-bandwidth 25Gbit/s --latency 100us",
         },
         cores=32,
+        memory_gib=84,
     ),
-    "small": Suite("jobs", CORE, "--lenders 4", {"tuned": ""}),
-    "engines": Suite("jobs", ["tpch_duckdb", "tpch_polars"], "--mb 8192 --lenders 4", {"stock": ""}),
-    "wheels": Suite("python", ["pandas_orders", "pandas_many_to_many", "numpy_sort"], "--lenders 4 --mapped 2.5", {"stock": ""}),
+    "small": Suite("jobs", CORE, "--lenders 4", {"tuned": "", "plain paging": "--untuned"}),
+    "engines": Suite("jobs", ["tpch_duckdb", "tpch_polars"], "--mb 8192 --lenders 4", {"stock": ""}, memory_gib=32),
+    "wheels": Suite("python", ["pandas_orders", "pandas_many_to_many", "numpy_sort"], PYTHON, {"stock": ""}, memory_gib=39),
     "packages": Suite(
-        "python",
-        ["igraph_pagerank", "scipy_pagerank", "pandas_orders", "pandas_many_to_many"],
-        "--lenders 4 --mapped 2.5 --tune-packages",
-        {"tuned": ""},
+        "python", ["scipy_pagerank", "pandas_orders", "pandas_many_to_many"], f"{PYTHON} --tune-packages", {"tuned": ""}, memory_gib=39
     ),
-    "unseen": strangers("programs/unseen"),
-    "first": strangers("programs/first-runs"),
+    "unseen": programs("unseen"),
+    "first-runs": programs("first-runs"),
+    "second-runs": programs("second-runs"),
+    "third-runs": programs("third-runs"),
 }
