@@ -97,7 +97,7 @@ def main() -> str | None:
         return None
     saved = runs.read(SAVED)
     PAGE.write_text(page.with_tables(PAGE.read_text(), saved))
-    page.draw_core(saved, SAVED.with_name("headline.svg"))
+    page.draw(saved, SAVED.with_name("headline.svg"))
     return "\n".join(f"{run.commit}, {run.case}, {run.job}: {run.outcome}" for run in saved if not run.is_timed) or None
 
 

@@ -2,11 +2,15 @@
 
 import re
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from harness.plots import new_figure, save
 
 from publishing.runs import RIGHT, STOPPED, Run
-from publishing.suites import SUITES
+from publishing.suites import NEW_PROGRAMS, SUITES
+
+if TYPE_CHECKING:
+    from matplotlib.axes import Axes  # type: ignore[import-not-found]
 
 MARK = 1.5
 # A comment that names a suite, and the table under it.
@@ -64,20 +68,51 @@ def with_tables(page: str, runs: list[Run]) -> str:
     return TABLE.sub(lambda found: found[1] + table(found[2], runs), page)
 
 
-def draw_core(runs: list[Run], path: Path) -> None:
-    runs = [run for run in runs if run.suite == "core" and run.is_timed]
+def draw_bar(axes: "Axes", place: float, height: float, runs: list[Run], color: str, label: str | None) -> None:
+    """The median as a bar, with a mark for each run."""
+    axes.barh(place, median(runs).slowdown, height, color=color, label=label)
+    if len(runs) > 1:
+        axes.plot([run.slowdown for run in runs], [place] * len(runs), "k|-", linewidth=0.8)
+    words = f" {figure(median(runs))}"
+    axes.text(max(run.slowdown for run in runs), place, words, va="center", fontsize=8)
+
+
+def draw_core(axes: "Axes", runs: list[Run]) -> None:
     cases, jobs = list(SUITES["core"].cases), SUITES["core"].jobs
-    chart = new_figure(3.2)
-    axes = chart.subplots()
     height = 0.8 / len(jobs)
     for row, case in enumerate(cases):
         for index, job in enumerate(jobs):
-            if runs and (own := select(runs, runs[0].commit, case, job)):
-                place = row - 0.4 + (index + 0.5) * height
-                axes.barh(place, median(own).slowdown, height, color=f"C{index}", label=None if row else job)
-                axes.plot([run.slowdown for run in own], [place] * len(own), "k|-", linewidth=0.8)
+            if own := [run for run in runs if (run.suite, run.case, run.job) == ("core", case, job)]:
+                draw_bar(axes, row - 0.4 + (index + 0.5) * height, height, own, f"C{index}", None if row else job)
     axes.axvline(MARK, color="grey", linestyle="--", linewidth=1, label=f"the aim: {MARK}x")
     axes.set_yticks(range(len(cases)), cases)
-    axes.set(xlabel="Slowdown against all-local: the median, and each run", ylim=(len(cases) - 0.5, -0.5))
-    chart.legend(loc="outside upper center", ncols=4)
+    axes.set_title("The core jobs: 16 GiB, 16 threads", loc="left", fontsize=10)
+    axes.set_ylim(len(cases) - 0.5, -0.5)
+
+
+def draw_programs(axes: "Axes", runs: list[Run]) -> None:
+    by_job: dict[str, list[Run]] = {}
+    for run in runs:
+        if SUITES[run.suite].folder.startswith("programs/"):
+            by_job.setdefault(run.job, []).append(run)
+    jobs = sorted(by_job, key=lambda job: median(by_job[job]).slowdown)
+    labels = {False: "Farside was fitted to it", True: "new to Farside"}
+    for row, job in enumerate(jobs):
+        is_new = by_job[job][0].suite == NEW_PROGRAMS
+        draw_bar(axes, row, 0.7, by_job[job], "C5" if is_new else "C4", labels.pop(is_new, None))
+    axes.set_yticks(range(len(jobs)), jobs, fontsize=8)
+    axes.set_title("Ordinary programs: 4 GiB, 4 threads", loc="left", fontsize=10)
+    axes.set(xlabel="Slowdown against all-local: the median, and each run", ylim=(len(jobs) - 0.5, -0.5))
+
+
+def draw(runs: list[Run], path: Path) -> None:
+    """Each suite is drawn for the commit that its table describes."""
+    described = {run.suite: run.commit for run in reversed(runs)}
+    runs = [run for run in runs if run.is_timed and run.commit == described[run.suite]]
+    chart = new_figure(9)
+    core, programs = chart.subplots(2, height_ratios=[2, 3.5])
+    draw_core(core, runs)
+    draw_programs(programs, runs)
+    for axes in (core, programs):
+        axes.legend(loc="upper left", bbox_to_anchor=(1, 1), fontsize=8)
     save(chart, path)

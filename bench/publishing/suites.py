@@ -10,6 +10,8 @@ BENCH = Path(__file__).resolve().parents[1]
 CORE = ["join", "rollup", "pagerank"]
 NIGHT = "--lenders 120 --job-bandwidth 100Gbit/s --kill-lender"
 PYTHON = "--lenders 4 --mapped 2.5"
+# The suite whose programs Farside has not been fitted to.
+NEW_PROGRAMS = "third-runs"
 
 
 @dataclass(frozen=True)
