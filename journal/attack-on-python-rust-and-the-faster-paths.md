@@ -12,7 +12,7 @@ Each program's output was compared with its stock build's.
 |---|---|
 | A step that `syscall(SYS_execve)` or a bare instruction had started was not announced, nor was one of another user. If both helpers were killed in its first seconds, a rerun elsewhere started beside it | [Mended](bugs/static-leftover-publishes-after-a-rerun.md), and tried again |
 | Beside an agent that was stopped or gone, `status` showed 2 to 10 MiB at risk for good, once a drained lender had been killed. It compared with a size that was no longer listed anew | [Mended](bugs/status-counts-unseen-data-as-safe.md#a-slab-that-has-no-witness) |
-| Now that the gate stops `setuid` and its kin, a static step's plain `seteuid` fails with `EINTR` under a timer without `SA_RESTART` | [Open](../tests/bugs/README.md), with the other gated calls |
+| Now that the gate stops `setuid` and its kin, a static step's plain `seteuid` fails with `EINTR` under a timer without `SA_RESTART` | [Mended](bugs/another-users-child-ends-the-job.md#no-instruction-is-spared), but for a change of the real user |
 | Scattered stores crawl while another thread forks without a pause: about 10,000 a second, and 8 GiB written in 70 s for a table of 80 MiB. So it is at 72056f73 | Open. No answer was wrong. The cause was not looked for |
 | The checker's budget of 48 MiB never let a stream fetch in large pieces, so no fault had met those | It has the tour `long-sweeps` |
 | Four planted bugs no longer applied | They apply again. They were not played |

@@ -77,4 +77,22 @@ Using `EVENT_FORK` in place of the loan of `/dev/userfaultfd` either leaked or r
   If another release loads it otherwise, its calls are stopped for nothing and then proceed.
 - **Not chosen:** to have the guardian check the sender's user at each message. That would guard the device and the job's end, but not the shared memory or the child's own userfaultfd, which only the child can give up.
 - **Test:** the case `nobody-by-instruction` of `…gets_no_userfaultfd_of_the_jobs`.
-- **What is left:** as for [every bare call](../system-calls-by-bare-instructions.md#what-is-left), a library's instruction that lies at the same place in its page as one of glibc's, which is 3 places in 4,096.
+
+## No instruction is spared
+
+That left two ways to change the user unseen, each of which got both the device and the child's own userfaultfd: an instruction at one of glibc's three places in a page;
+and two calls, of which the first changed the real user and the second the effective one. It also stopped every `seteuid` of a static program, which then failed with `EINTR` under a timer.
+
+The filter now judges by the argument and not by the address: it stops a call that names a real user other than the job's, and a change of the real user is what counts. The search for glibc's repetitions is gone.
+The gatekeeper lets the call proceed at once in a process with several threads, as the runtime's own repeat it. The runtime blocks signals around it, and a small child's wrappers go round the gate.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Also stop all calls from the job's own addresses | It misses linked libraries under a hard limit on the stack |
+| A small child drops `CAP_SETUID` but for the wrappers | A bare call would fail where it works today, and a program that ignores that would go on as root |
+| A small child never has those powers | Its own userfaultfd would go to an asynchronous poll at every fork, for which each exit waits |
+
+- **Tests:** two more cases of `…gets_no_userfaultfd_of_the_jobs`, and `no_timer_makes_a_change_of_user_fail…`.
+- **The price:** a program without the runtime that really becomes another user can get `EINTR` from that one call, if a handler without `SA_RESTART` runs just then. That was so only for static ones, but for all their calls.
+  It has no cure: the filter cannot tell a static program from an executable without PIE that has the runtime.
+- **What is left:** the number in the call is all that the filter sees. So it misses a bare call that names the job's own number inside another user namespace; and i386's calls. SECURITY.md says so.

@@ -1,5 +1,6 @@
 // Takes the steps that its arguments name. After `fork` the child goes on, and the parent says how that has ended.
 #define _GNU_SOURCE
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -92,6 +93,16 @@ static long become_nobody_by_instruction(void) {
     return result;
 }
 
+// Generates an instruction that has the same place in its page as that of glibc's `setuid`.
+static long become_nobody_at_glibcs_offset(void) {
+    static const char CODE[] = {0xb8, SYS_setuid, 0, 0, 0, 0x0f, 0x05, 0xc3};
+    Dl_info glibc;
+    dladdr(dlsym(RTLD_DEFAULT, "gnu_get_libc_version"), &glibc);
+    char *glibcs = memmem(glibc.dli_fbase, 3 << 19, CODE, sizeof CODE - 1);
+    char *code = mmap(NULL, 2 * PAGE, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return !glibcs || ((long (*)(long))memcpy(code + (size_t)glibcs % PAGE, CODE, sizeof CODE))(NOBODY);
+}
+
 int main(int count, char **steps) {
     char *volatile heap = NULL;
     static char file[PAGE];
@@ -105,6 +116,8 @@ int main(int count, char **steps) {
         if (!strcmp(*steps, "nobody") && setuid(NOBODY)) return 2;
         if (!strcmp(*steps, "nobody-by-syscall") && syscall(SYS_setresuid, NOBODY, NOBODY, NOBODY)) return 2;
         if (!strcmp(*steps, "nobody-by-instruction") && become_nobody_by_instruction()) return 2;
+        if (!strcmp(*steps, "nobody-at-glibcs-offset") && become_nobody_at_glibcs_offset()) return 2;
+        if (!strcmp(*steps, "nobody-in-two-calls") && (setresuid(NOBODY, -1, -1) || setresuid(-1, NOBODY, NOBODY))) return 2;
         if (!strcmp(*steps, "nobody-who-may-fork") && become_nobody_who_may_fork()) return 2;
         if (!strcmp(*steps, "seek") && seek_userfaultfd()) return 2;
         if (!strcmp(*steps, "try-forks") && !forks_only_by_right()) return 3;

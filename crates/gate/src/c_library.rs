@@ -9,10 +9,7 @@ use std::ops::Range;
 use farside_abi::PAGE_BYTES;
 
 use crate::instructions::{MOVE_TO_EAX, SYSCALL};
-use crate::rules::sets_user;
 
-/// With an operand below 8, it loads `eax` from the address in a register.
-const LOAD_REGISTER: u8 = 0x8b;
 /// A call's number is loaded at most this far ahead of its instruction.
 const REACH_BYTES: usize = 256;
 
@@ -88,12 +85,6 @@ impl CLibrary {
                 offsets
                     .extend(distance.map(|distance| (segment.start + start + distance + SYSCALL.len()) % PAGE_BYTES));
             }
-            // To repeat such a call in every thread, glibc takes its number from memory.
-            if sets_user(number) {
-                let is_repeating = |it: &[u8]| it[0] == LOAD_REGISTER && it[1] < 8 && it.ends_with(&SYSCALL);
-                let starts = code.windows(4).enumerate().filter(|(_, it)| is_repeating(it));
-                offsets.extend(starts.map(|(start, it)| (segment.start + start + it.len()) % PAGE_BYTES));
-            }
         }
         offsets
     }
@@ -126,12 +117,5 @@ mod tests {
             let offsets = CLibrary::locate().page_offsets(number);
             assert!((1..=8).contains(&offsets.len()), "call {number}: {offsets:x?}");
         }
-    }
-
-    /// A stopped call can fail with `EINTR`, and glibc aborts if its threads' results differ.
-    #[test]
-    fn the_calls_that_repeat_setuid_in_every_thread_are_found() {
-        let offsets = CLibrary::locate().page_offsets(libc::SYS_setuid);
-        assert!((3..=8).contains(&offsets.len()), "{offsets:x?}");
     }
 }

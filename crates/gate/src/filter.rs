@@ -196,6 +196,12 @@ fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
             let floor = farside_shelter::floor_under(getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX));
             vec![low_half(argument), Step::Require(BPF_JGE, floor.cast_unsigned(), true)]
         }
+        When::IsAnotherUser => vec![
+            low_half(0),
+            // This one leaves the real user as it is.
+            Step::Require(BPF_JEQ, libc::uid_t::MAX, false),
+            Step::Require(BPF_JEQ, rustix::process::getuid().as_raw(), false),
+        ],
         When::InExecutable => vec![
             load_word(offset_of!(seccomp_data, instruction_pointer) + 4),
             Step::Require(BPF_JGE, high(EXECUTABLES.end), false),

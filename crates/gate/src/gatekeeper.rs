@@ -33,7 +33,7 @@ use crate::messages::{Message, Request};
 use crate::same_memory::{self, Sameness};
 use crate::sources::Source;
 use crate::syncs::{Syncer, Syncs};
-use crate::threads::file_of;
+use crate::threads::{Status, file_of};
 use crate::unseen::Unseen;
 use crate::{Call, Verdict};
 
@@ -157,6 +157,12 @@ impl Gatekeeper {
                 sameness == Sameness::Same && job.is_alive()
             })
         });
+        // The C library repeats such a call in every thread, so a job would have none left to decide it.
+        // Where there are several threads, one that changes its user alone gives up nothing.
+        let has_threads = || Status::of(stopped.thread).and_then(|status| status.number("Threads:")) > Some(1_u32);
+        if crate::sets_user(call.number) && (job.is_some() || has_threads()) {
+            return listener.answer(stopped.id, Verdict::Proceed);
+        }
         if job.is_none() && call.number == libc::SYS_mmap {
             greet(stopped.thread);
         }

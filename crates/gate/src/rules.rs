@@ -27,6 +27,8 @@ pub enum When {
     IsLarge { argument: usize },
     /// The low half of `argument` is no lower than the runtime's own descriptors.
     ReachesShelter { argument: usize },
+    /// The first argument is a user, and not the one who has started the job.
+    IsAnotherUser,
     /// It may come from an executable's own `syscall` instruction. The filter lets pass those of shared libraries, the C
     /// library's among them, which it tells by where the kernel maps them.
     InExecutable,
@@ -188,10 +190,10 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_dup2, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_dup3, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_unshare, When::Has { argument: 0, bits: libc::CLONE_FILES }),
-    // A small child gives up its power over the job after these.
-    (libc::SYS_setuid, When::Unwrapped),
-    (libc::SYS_setreuid, When::Unwrapped),
-    (libc::SYS_setresuid, When::Unwrapped),
+    // A small child gives up its power over the job after these. No instruction is spared, as any could pass for the C library's.
+    (libc::SYS_setuid, When::IsAnotherUser),
+    (libc::SYS_setreuid, When::IsAnotherUser),
+    (libc::SYS_setresuid, When::IsAnotherUser),
     // These could take away its rights.
     (libc::SYS_seccomp, When::Always),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_SECCOMP }),
@@ -242,7 +244,7 @@ impl When {
 
     fn holds(self, call: &Call, is_bare: bool) -> bool {
         match self {
-            Self::Always | Self::InExecutable | Self::Unwrapped | Self::MapsCLibrary => true,
+            Self::Always | Self::InExecutable | Self::Unwrapped | Self::MapsCLibrary | Self::IsAnotherUser => true,
             Self::Bare | Self::InJobsCode | Self::InLowMappings | Self::OnMainStack => is_bare,
             Self::IsUsual { address } => USUAL_LIBRARIES.iter().any(|usual| usual.contains(&call.arguments[address])),
             Self::Far { address, bytes } => {

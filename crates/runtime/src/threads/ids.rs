@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use farside_cache::SignalMask;
+use farside_gate::{Call, bypass};
 use farside_shelter::PerProcess;
 use libc::{gid_t, siginfo_t, uid_t};
-use rustix::process::{geteuid, getuid};
+use rustix::process::getuid;
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 
-use crate::c_library::glibc::{errno, next};
+use crate::c_library::glibc::{errno, next, set_errno};
 use crate::signalling::signals::{Handler, wrap_id_handler};
 use crate::state::mode::Mode;
 use crate::threads::halting;
@@ -75,12 +76,22 @@ fn announced(call: impl FnOnce() -> c_int) -> c_int {
     result
 }
 
-/// Makes a call that may set the user.
-fn watched(call: impl FnOnce() -> c_int) -> c_int {
+/// Makes a call that may set the user, by the C library's `function`. A small child makes a `gated` one itself, as to hand that back
+/// would take `ptrace`.
+///
+/// # Safety
+/// Both do what the program has asked for.
+unsafe fn watched(gated: Option<Call>, function: impl FnOnce() -> c_int) -> c_int {
     if Mode::get() != Mode::Forked {
-        return announced(call);
+        return announced(function);
     }
-    note_new_user(call)
+    if let Some(call) = gated.filter(|_| is_only_thread()) {
+        // SAFETY: the caller's contract is passed on.
+        return note_new_user(|| unsafe { bypass(&call) }).map_err(set_errno).map_or(-1, |_| 0);
+    }
+    // A signal would make the call fail at the gate.
+    let _signals = SignalMask::block();
+    note_new_user(function)
 }
 
 /// Makes a call by which a small forked child may become another user.
@@ -89,8 +100,8 @@ pub(crate) fn note_new_user<T>(call: impl FnOnce() -> T) -> T {
         return call();
     }
     let (before, result) = (getuid(), call());
-    // Otherwise it could signal the job in any case.
-    if getuid() != before && geteuid() != before {
+    // With the old real user it could signal the job in any case. The gate stops no call that leaves that as it is.
+    if getuid() != before {
         farside_critical::run(crate::fork::estrange);
     }
     result
@@ -128,6 +139,8 @@ unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mu
         if is_own_thread() && IS_ANNOUNCED.load(SeqCst) {
             let _ = follow_caller();
         }
+        // A signal would make the call fail at the gate, in this thread alone.
+        let _signals = SignalMask::block();
         std::mem::transmute::<usize, Handler>(GLIBC_HANDLER.load(SeqCst))(signal, info, context);
     }
 }
@@ -150,26 +163,26 @@ unsafe extern "C" fn initgroups(user: *const c_char, group: gid_t) -> c_int {
 }
 
 macro_rules! announced {
-    ($($name:ident $symbol:literal ($($argument:ident: $type:ty),*))*) => {$(
+    ($($name:ident $symbol:literal ($($argument:ident: $type:ty),*) $gated:expr;)*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
             // SAFETY: that is its signature, and the caller's contract is passed on.
             unsafe {
                 let real = next!($symbol as unsafe extern "C" fn($($type),*) -> c_int);
-                watched(|| real($($argument),*))
+                watched($gated.map(|number| Call::new(number, &[$($argument as usize),*])), || real($($argument),*))
             }
         }
     )*};
 }
 
 announced! {
-    setuid c"setuid" (user: uid_t)
-    setgid c"setgid" (group: gid_t)
-    seteuid c"seteuid" (user: uid_t)
-    setegid c"setegid" (group: gid_t)
-    setreuid c"setreuid" (real: uid_t, effective: uid_t)
-    setregid c"setregid" (real: gid_t, effective: gid_t)
-    setresuid c"setresuid" (real: uid_t, effective: uid_t, saved: uid_t)
-    setresgid c"setresgid" (real: gid_t, effective: gid_t, saved: gid_t)
-    setgroups c"setgroups" (count: usize, groups: *const gid_t)
+    setuid c"setuid" (user: uid_t) Some(libc::SYS_setuid);
+    setgid c"setgid" (group: gid_t) None;
+    seteuid c"seteuid" (user: uid_t) None;
+    setegid c"setegid" (group: gid_t) None;
+    setreuid c"setreuid" (real: uid_t, effective: uid_t) Some(libc::SYS_setreuid);
+    setregid c"setregid" (real: gid_t, effective: gid_t) None;
+    setresuid c"setresuid" (real: uid_t, effective: uid_t, saved: uid_t) Some(libc::SYS_setresuid);
+    setresgid c"setresgid" (real: gid_t, effective: gid_t, saved: gid_t) None;
+    setgroups c"setgroups" (count: usize, groups: *const gid_t) None;
 }

@@ -86,6 +86,8 @@ fn a_forked_child_that_has_become_another_user_gets_no_userfaultfd_of_the_jobs()
     assert_eq!(found("grow fork nobody check seek"), "device 0, own 0\n");
     assert_eq!(found("grow fork nobody-by-syscall check seek"), "device 0, own 0\n");
     assert_eq!(found("grow fork nobody-by-instruction check seek"), "device 0, own 0\n");
+    let ways = ["nobody-at-glibcs-offset", "nobody-in-two-calls"];
+    assert_eq!(ways.map(|way| found(&format!("grow fork {way} check seek"))), ["device 0, own 0\n"; 2]);
 }
 
 #[test]

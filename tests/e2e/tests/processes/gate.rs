@@ -71,6 +71,24 @@ fn no_timer_makes_the_c_librarys_rarer_calls_fail_in_a_job() {
 }
 
 #[test]
+fn no_timer_makes_a_change_of_user_fail_with_the_runtime_nor_one_of_the_effective_user_without_it() {
+    if !rustix::process::geteuid().is_root() {
+        return farside_e2e::skip("only root can become another user");
+    }
+    let (cluster, folder) = (Cluster::start(3, "128MiB"), scratch());
+    let (source, program) = (root().join("tests/programs/process/new_user.c"), folder.path().join("new_user"));
+    let with_runtime = ["real", "real-threads", "real-child", "real-child-threads"];
+    for (kind, ways) in [("-pie", &with_runtime[..]), ("-static", &["effective", "effective-threads"])] {
+        command("clang-22").args(["-w", "-fPIE", "-pthread", kind, "-o"]).args([&program, &source]).success();
+        for (way, children) in ways.iter().flat_map(|way| [(way, "--children=far"), (way, "--children=local")]) {
+            let mut job = cluster.run(&["--local-memory=64MiB", children], "sh");
+            let script = if kind == "-pie" { r#"exec "$0" "$1""# } else { r#""$0" "$1"; exit"# };
+            assert_eq!(job.args(["-c", script]).arg(&program).arg(way).success(), "0 failures\n", "{way} {children}");
+        }
+    }
+}
+
+#[test]
 fn no_timer_makes_a_static_childs_mappings_or_its_exit_fail() {
     let (cluster, folder) = (Cluster::start(3, "64MiB"), scratch());
     let (source, program) = (root().join("tests/programs/process/interrupted.c"), folder.path().join("static"));
