@@ -836,3 +836,9 @@ Seed 6's run and seed 10's tuning overran it in that campaign too. All three wer
 - `libraries::a_loop_over_memory_that_the_untuned_caller_has_allocated_is_rewritten` looked for a tile in the statistics of a governed run, and failed once [such a nest began on page faults](page-faults-first.md). It now compares that run's answer as before, and looks for the tile in a second run without the governor.
 - `a_tile_does_not_fetch_a_line_for_each_jump_until_the_next_poll` allowed a line for every other jump. It is now `a_tile_fetches_nothing_for_a_loop_that_jumps`, allows none, and runs without the governor so that the tile runs at all.
 - `probes_miss_and_neither_scratch_nor_a_sweep_does` now tests the simulated pager, in which scratch leaves once for each window. The cache that it tested is gone, as is the rule of `the_growth_of_many_vectors_leaves_their_appends_to_cursors`, which went with it.
+
+## Sums that are unknown are numbers again
+
+None of these had failed. `unseen_data.rs` and the end-to-end tests' `Status` now learn from `are_risks_known` what they learned from a `null`, and demand the same.
+The former also demands that the sums are numbers, and not 0. `the_status_has_null_for_its_sums…` is now `the_status_says_that_it_does_not_know_its_sums…`.
+The unit test `the_calls_that_repeat_setuid_in_every_thread_are_found` went with the search that it tested.

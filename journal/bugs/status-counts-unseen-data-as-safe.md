@@ -85,3 +85,16 @@ So does one that has to leave with copies unmoved: without that, `a_lender_stays
 | A tombstone when an entry is overwritten | A lender that died, was repaired and then restarted would count as a new loss. |
 | Believe any lender that is struck off to hold nothing | One that is only cut off can take new slabs from a job that is cut off with it. |
 | **A list from which a clean look strikes lenders off** | `status` writes to etcd. If it cannot, later answers err towards `null`. |
+
+## Numbers again, in place of `null`
+
+Wherever this page says `null`, the status now gives numbers. The released manual has the three sums as numbers, and `null` broke scripts that followed it in two ways.
+The outside checker's judge crashed on a sum, and two of its waits, written as `not status["under_replicated_bytes"]`, took `null` for safe: the very fault that it was to mend.
+
+| Option | Verdict |
+|---|---|
+| Exit with an error | A script that only lists the lenders would fail in an outage, when it is needed most |
+| The largest integer | It overflows the shell's arithmetic, and ruins every graph |
+| **All that the jobs are listed with, and at least 1** | Chosen. It fails every test for 0 or for falsehood, and is about what could be lost. `are_risks_known` tells it from a measurement |
+
+`same_host_bytes` counts what the answering lenders show, as it did in the release. The new `same_rack_bytes` and `survives` stay `null`.

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use farside_cluster::directory::{Directory, LocalEtcd};
 use farside_wire::Secret;
-use serde::{Deserialize, Deserializer};
+use serde::Deserialize;
 
 use crate::{Proxy, Run, Running, Signal, any_own_port, command, processes_with, scratch, wait_for, wait_until};
 
@@ -15,17 +15,11 @@ use crate::{Proxy, Run, Running, Signal, any_own_port, command, processes_with, 
 #[derive(Debug, Deserialize)]
 #[allow(missing_docs, reason = "the keys of `farside status --json`")]
 pub struct Status {
-    #[serde(deserialize_with = "unknown_as_worst")]
+    pub are_risks_known: bool,
     pub under_replicated_bytes: u64,
-    #[serde(deserialize_with = "unknown_as_worst")]
     pub no_standby_bytes: u64,
     pub lenders: Vec<LenderStatus>,
     pub jobs: Vec<JobStatus>,
-}
-
-/// Reads a sum of data at risk. One that is `null` may be any size.
-fn unknown_as_worst<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(Option::deserialize(deserializer)?.unwrap_or(u64::MAX))
 }
 
 /// One of [`Status::lenders`].
@@ -206,6 +200,10 @@ impl Cluster {
     /// `farside status --json`, with the lenders in the order of their numbers. A silent lender costs it 3 s.
     pub fn status(&self) -> Status {
         let mut status: Status = serde_json::from_str(&self.farside(&["status", "--json"]).success()).unwrap();
+        if !status.are_risks_known {
+            // No test is to take the sums for measured ones.
+            (status.under_replicated_bytes, status.no_standby_bytes) = (u64::MAX, u64::MAX);
+        }
         status.lenders.sort_by_key(|listed| self.lenders.iter().position(|lender| lender.address == listed.address));
         status
     }

@@ -69,12 +69,13 @@ pub fn run(options: &Options) -> Result<()> {
 
 #[derive(Serialize)]
 struct Status {
-    /// This and the next three are `null` if the data is [out of sight](risks::assess), so that no script reads that as safe.
-    under_replicated_bytes: Option<u64>,
-    no_standby_bytes: Option<u64>,
+    /// False if some data may be [out of sight](risks::assess). The next two then count all of it, and are never 0.
+    are_risks_known: bool,
+    under_replicated_bytes: u64,
+    no_standby_bytes: u64,
     /// Only a host that is lost while a copy moves within another makes it more than 0.
-    same_host_bytes: Option<u64>,
-    /// What a rack's loss would destroy, since all its copies are there.
+    same_host_bytes: u64,
+    /// What a rack's loss would destroy, since all its copies are there. `null` if the risks are not known.
     same_rack_bytes: Option<u64>,
     /// The largest single failure that the jobs survive.
     survives: Option<Domain>,
@@ -155,6 +156,7 @@ impl Status {
         let answered: Vec<_> = answered.collect();
         let risks = risks::assess(roster.iter().map(|it| &it.member), &answered, &jobs, directory, secret);
         let Jobs { leased, lapsed, .. } = jobs;
+        let all_bytes = leased.iter().chain(&lapsed).filter_map(|job| job.far_bytes).sum::<u64>().max(1);
         let is_serving = |member: &&Member| !member.draining && members.iter().any(|it| it.id == member.id);
         let serving = Vec::from_iter(answered.iter().map(|&(member, _)| member).filter(is_serving));
         let tolerance = Tolerance::assess(&serving, &answered, risks);
@@ -168,9 +170,10 @@ impl Status {
         let silent = lapsed.into_iter().map(|job| JobStatus { state: "silent", ..JobStatus::new(job, &reports) });
         let jobs = leased.into_iter().map(|job| JobStatus::new(job, &reports)).chain(silent).collect();
         Ok(Self {
-            under_replicated_bytes: risks.map(|it| it.under_replicated_bytes),
-            no_standby_bytes: risks.map(|it| it.no_standby_bytes),
-            same_host_bytes: risks.map(|_| same_host_bytes),
+            are_risks_known: risks.is_some(),
+            under_replicated_bytes: risks.map_or(all_bytes, |it| it.under_replicated_bytes),
+            no_standby_bytes: risks.map_or(all_bytes, |it| it.no_standby_bytes),
+            same_host_bytes,
             same_rack_bytes: risks.map(|_| same_rack_bytes),
             survives: tolerance.survives,
             rack_warning: tolerance.survives.and(tolerance.weakness.clone()),
@@ -294,9 +297,9 @@ impl fmt::Display for Status {
         let capacity = show_size(up.iter().map(|counters| counters.capacity_bytes).sum());
         write!(f, "{} of {} lenders are up, with {used} of {capacity} in use. ", up.len(), self.lenders.len())?;
         match self.under_replicated_bytes {
-            None => writeln!(f, "Nothing is known of the data that is out of reach.")?,
-            Some(0) => writeln!(f, "Nothing awaits repair.")?,
-            Some(bytes) => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
+            _ if !self.are_risks_known => writeln!(f, "Nothing is known of the data that is out of reach.")?,
+            0 => writeln!(f, "Nothing awaits repair.")?,
+            bytes => writeln!(f, "{} has only one copy in reach, or none.", show_size(bytes))?,
         }
         let serving = self.lenders.iter().filter(|lender| lender.up && !lender.draining);
         if let Some(obstacle) = placement::obstacle(&serving.map(|lender| lender.host.as_str()).collect::<Vec<_>>()) {
@@ -315,8 +318,8 @@ impl fmt::Display for Status {
         if held_bytes > 0 {
             writeln!(f, "Another {} is held for reservations.", show_size(held_bytes))?;
         }
-        if let Some(bytes @ 1..) = self.no_standby_bytes {
-            writeln!(f, "{} has no room set aside for its repair.", show_size(bytes))?;
+        if self.are_risks_known && self.no_standby_bytes > 0 {
+            writeln!(f, "{} has no room set aside for its repair.", show_size(self.no_standby_bytes))?;
         }
         Ok(())
     }

@@ -5,9 +5,14 @@ use serde_json::Value;
 
 const HEAP_BYTES: u64 = 96 << 20;
 
+/// They are `Null` here if the status says that it does not know them. Even then it must give numbers, and none that passes for safe.
 fn sums(cluster: &Cluster) -> [Value; 3] {
     let status: Value = serde_json::from_str(&cluster.farside(&["status", "--json"]).success()).unwrap();
-    ["under_replicated_bytes", "no_standby_bytes", "same_host_bytes"].map(|key| status.get(key).unwrap().clone())
+    let sums =
+        ["under_replicated_bytes", "no_standby_bytes", "same_host_bytes"].map(|key| status[key].as_u64().unwrap());
+    let are_known = status["are_risks_known"].as_bool().unwrap();
+    assert!(are_known || sums[0] > 0 && sums[1] > 0, "{status}");
+    sums.map(|sum| are_known.then_some(sum).into())
 }
 
 /// A job with [`HEAP_BYTES`] on the lenders, whose agent has listed that.
@@ -24,7 +29,7 @@ fn listed_job_with(cluster: &Cluster, options: &[&str]) -> Ledger {
 }
 
 #[test]
-fn the_status_has_null_for_its_sums_while_no_lender_answers() {
+fn the_status_says_that_it_does_not_know_its_sums_while_no_lender_answers() {
     let cluster = Cluster::start(2, "128MiB");
     let _job = Ledger::filled(&cluster, &[]);
     cluster.kill(0);
