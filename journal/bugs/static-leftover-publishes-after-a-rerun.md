@@ -29,8 +29,6 @@ With no process of ours left, only the kernel can answer a rerun, and only by a 
 ## What is left
 
 - A job that has lost its helpers and is also out of reach looks dead, as [a frozen one](replaced-job-publishes-before-it-hears.md#a-frozen-job-has-no-cure) does. The rerun says that it presumes so.
-- A bare `exec` inside an inner job is announced to the outer one, whose gatekeeper stops it. The inner job's agent finds it within four seconds.
-- What lenders are told in place of etcd is lost if all the job's witnesses restart before its rerun comes.
 
 ## Attempts to break it
 
@@ -40,3 +38,27 @@ The gatekeeper now announces each bare `exec`, and whatever asks it to: a runtim
 A job whose agent has failed to start 35 times in a row goes on without one, and its port was then closed. So even a subshell showed no life. The gatekeeper now tells the lenders first, if it reaches them and etcd just then.
 A first version left the port open if they did not hear it. A job that was cut off then passed for suspended for good, and never gave up its memory; `no_rival_gets_the_room…` caught that.
 A rerun on the job's machine kills such a job once it has been silent for a term. The test is `a_small_step_of_a_job_that_gets_no_further_agent…`.
+
+## Witnesses that restart
+
+What lenders were told in place of etcd was lost with them, and the rerun took their successors' "no" for proof. `farside status` did not even ask before it removed a dead job's entry, after which a rerun found nothing to wait for.
+
+The entry now names one lender of each witness by its id, and the agent keeps that current. [Only those lenders can deny](../../crates/cluster/src/witnesses.rs) that they were told.
+If the others make a quorum, the job counts as one with unseen processes. The status leaves such a job out, as before, but its entry stays for the rerun and for `farside cancel --forget`.
+
+| Option, by reasoning | Verdict |
+|---|---|
+| Such a program starts only once etcd has the record | It deletes the lenders' part, but an outage of etcd alone would stop the job |
+| Lenders pass the word to etcd when that returns | They can crash first. Rarer, and as silent |
+| Name the lenders once, at the job's start | One rolling update would put every long job in doubt for good |
+| **Name them anew while the job reaches etcd** | Chosen. No further message, and an entry that is stale errs towards waiting |
+
+- **Tests:** `…although_all_witnesses_that_knew_of_it_have_restarted`, and `witnesses_that_restarted_while_a_job_ran…` for the cost.
+- **Cost:** if a job is killed with its helpers, its machine stays up, and half of its witnesses restart or fall silent before a rerun on another machine, that waits for `farside cancel --forget`, and says so.
+
+## A bare `exec` in an inner job
+
+The outer job's gatekeeper stops that call, and knows no inner job's state. The inner agent found the program only at its next two looks, within four seconds.
+A message from that gatekeeper would not do: it goes on letting calls through when the inner job's helpers are dead, and nobody is left to write the record.
+So an inner job is on record from its start to its end, and its agent no longer looks. Its processes announce their local programs to the outer job.
+The price is that of any such record. The test is the last case of `a_step_that_does_not_join…`.

@@ -13,17 +13,20 @@ use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
 use crate::liveness_probe::{self, Caller, Presence};
+use crate::witnesses;
 
 /// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
 pub const RELISTING_TIME: Duration = Duration::from_secs(15);
 
-/// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those.
+/// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those,
+/// unless a rerun would still have to wait for them.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let mut jobs = directory.jobs()?;
     if jobs.lapsed.is_empty() {
         return Ok(jobs);
     }
-    let answers = cluster::query_all(directory.members()?.iter(), secret);
+    let members = directory.members()?;
+    let answers = cluster::query_all(members.iter(), secret);
     let have_all_answered = !answers.is_empty() && answers.iter().all(Result::is_ok);
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
@@ -33,9 +36,13 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
         !may_run_unseen && liveness_probe::call(job) == Presence::Unknown
     };
     let gone = cluster::ask_all(unknown, |job| is_gone(job).then_some(job.id));
-    for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
+    let gone = Vec::from_iter(jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))));
+    let is_dead = |job: &JobRecord| {
+        !witnesses::may_have_heard_of_unseen_processes(job, &members, secret) || !liveness_probe::may_machine_be_up(job)
+    };
+    for job in cluster::ask_all(gone.iter(), |job| is_dead(job).then_some(job.id)).into_iter().flatten() {
         // If this fails, the next to list the jobs tries again.
-        let _ = directory.forget_job(job.id);
+        let _ = directory.forget_job(job);
     }
     Ok(jobs)
 }

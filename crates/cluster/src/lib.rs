@@ -15,3 +15,4 @@ pub mod risks;
 pub mod transient;
 pub mod values;
 pub mod variables;
+pub mod witnesses;

@@ -36,7 +36,11 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
-    let listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
+    let mut listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
+    if options.forget {
+        // A rerun can wait for a job that is no longer shown.
+        listed = directory.jobs().map_err(cluster::with_cure)?;
+    }
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
     let mut jobs = jobs::all(listed);
     jobs.retain(|job| job.name == wanted || job.id.to_string() == wanted);

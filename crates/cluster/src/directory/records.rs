@@ -131,6 +131,8 @@ pub struct Witness {
     pub host: String,
     /// That of its lender when the job began.
     pub address: SocketAddr,
+    /// One of its lenders that ran when the entry was written, and so knows all that the job has told the witness since.
+    pub lender: Option<LenderId>,
 }
 
 /// What a job has done between the last two looks at it.

@@ -13,12 +13,12 @@ use farside_shelter::proc;
 use farside_wire::{JobId, LenderId, Member, Secret};
 use rustix::process::Signal;
 
-use super::{permit, standstill, witnesses};
+use super::{permit, standstill};
 use crate::os::mark::Mark;
 use crate::os::processes::is_alive;
 use crate::os::{beacon, family};
 use farside_cluster::liveness_probe::{self, Caller, Presence};
-use farside_cluster::{cluster, host, jobs};
+use farside_cluster::{cluster, host, jobs, witnesses};
 
 /// A job that hears of the order has ended within this time. Until then the rerun asks only etcd, and says nothing.
 pub const ENDING_TIME: Duration = Duration::from_secs(2);
@@ -158,13 +158,8 @@ impl<'a> Fence<'a> {
     /// Whether the job may have [processes](super::unseen) that would show no life, on a machine that is up.
     fn may_run_unseen(&self, roster: &[Member]) -> Result<bool, Error> {
         let latest = jobs::all(self.directory.jobs()?).into_iter().find(|it| it.id == self.job.id);
-        let is_known_to_a_witness = || {
-            let lenders = roster.iter().filter(|it| witnesses::of(it, &self.job.witnesses).is_some());
-            let ask =
-                |it: &_| farside_lender::exchange_unseen(it, self.secret, self.job.id, false, cluster::QUERY_TIMEOUT);
-            cluster::ask_all(lenders, ask).into_iter().any(|answer| matches!(answer, Ok(true)))
-        };
-        if !latest.as_ref().unwrap_or(self.job).has_unseen_processes && !is_known_to_a_witness() {
+        let job = latest.as_ref().unwrap_or(self.job);
+        if !job.has_unseen_processes && !witnesses::may_have_heard_of_unseen_processes(job, roster, self.secret) {
             return Ok(false);
         }
         if proc::is_of_this_namespace() && self.job.process_space.as_deref().is_some_and(host::sees_into) {

@@ -20,7 +20,6 @@ pub(crate) mod standstill;
 pub(crate) mod tree;
 pub(crate) mod unseen;
 pub(crate) mod watch;
-pub(crate) mod witnesses;
 
 use std::collections::BTreeMap;
 use std::net::{Shutdown, SocketAddr, TcpListener};
@@ -60,7 +59,7 @@ use farside_cluster::admission::{self, Turn, Waiter};
 use farside_cluster::bridge::Bridge;
 use farside_cluster::transient::{is_transient, transient};
 use farside_cluster::values::show_size;
-use farside_cluster::{cluster, host, liveness_probe};
+use farside_cluster::{cluster, host, liveness_probe, witnesses};
 
 /// What `farside run` asks of the agent. It goes over a socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
@@ -252,7 +251,8 @@ impl Agent {
                     .ok()
                     .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
             );
-            self.request.record.has_unseen_processes = SharedJobState::map(&job_state)?.unseen.is_on_record();
+            self.request.record.has_unseen_processes =
+                unseen::is_in_inner_job() || SharedJobState::map(&job_state)?.unseen.is_on_record();
             (self.take_over(pages), Vec::new())
         } else {
             let standard_error = passing::receive(link)?;
@@ -380,6 +380,7 @@ impl Agent {
         let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
         record.witnesses = witnesses::choose(&members);
+        record.has_unseen_processes = unseen::is_in_inner_job();
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
         if record.replaces.is_some() {

@@ -13,8 +13,8 @@ use farside_lender::Fate;
 use farside_wire::{JobId, Secret};
 
 use super::tree::Audience;
-use super::witnesses;
 use farside_cluster::cluster::{self, QUERY_TIMEOUT};
+use farside_cluster::witnesses;
 
 /// A renewal of the lease counts as an answer. So a job whose lease has lapsed has no permit from etcd.
 pub const TERM: Duration = LEASE_TIME;

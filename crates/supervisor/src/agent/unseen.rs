@@ -7,17 +7,22 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farside_cluster::admission::listing::Listing;
-use farside_cluster::cluster::{self, QUERY_TIMEOUT};
+use farside_cluster::cluster::QUERY_TIMEOUT;
+use farside_cluster::witnesses;
 use farside_launch::{SharedJobState, Unseen};
 use farside_wire::Secret;
 
 use super::tree::{Audience, Locals};
-use super::witnesses;
 
 /// Between two looks at the job's processes.
 const PERIOD: Duration = Duration::from_secs(2);
 /// A write to a sound etcd takes a few of these.
 const WRITE_PAUSE: Duration = Duration::from_millis(2);
+
+/// Whether this agent's job runs inside another. Only the outer job's gatekeeper hears of a bare `exec` in it, so it is always on record.
+pub fn is_in_inner_job() -> bool {
+    farside_gate::is_behind_gate()
+}
 
 pub struct Recorder {
     pub job_state: &'static SharedJobState,
@@ -29,6 +34,10 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn start(self) {
+        if is_in_inner_job() {
+            // With nobody hearing them here, its processes tell the outer job.
+            return;
+        }
         let unseen: &Unseen = &self.job_state.unseen;
         unseen.begin_hearing();
         thread::spawn(move || {
@@ -44,6 +53,8 @@ impl Recorder {
                     self.put_on_record();
                     continue;
                 }
+                let members = self.audience.listed();
+                self.listing.edit(|record| witnesses::follow(&members, &mut record.witnesses));
                 let found = if self.job_state.has_spawned() { self.locals.without_runtime() } else { Vec::new() };
                 if unseen.is_on_record() {
                     if found.is_empty() && unseen.withdraw(starts) {
@@ -60,7 +71,9 @@ impl Recorder {
 
     fn put_on_record(&self) {
         self.listing.edit(|record| record.has_unseen_processes = true);
-        while !self.is_in_etcd() && !self.tell_witnesses() {}
+        let tell_witnesses =
+            || witnesses::tell_of_unseen_processes(&self.listing.record(), &self.audience.listed(), &self.secret);
+        while !self.is_in_etcd() && !tell_witnesses() {}
         self.job_state.unseen.confirm();
     }
 
@@ -74,15 +87,5 @@ impl Recorder {
             thread::sleep(WRITE_PAUSE);
         }
         true
-    }
-
-    /// Says whether a quorum has heard it. They remember it for the rest of the job.
-    fn tell_witnesses(&self) -> bool {
-        let (job, mut lenders) = (self.listing.record(), self.audience.members());
-        lenders.retain(|lender| witnesses::of(lender, &job.witnesses).is_some());
-        let answers = cluster::ask_all(lenders.iter(), |lender| {
-            farside_lender::exchange_unseen(lender, &self.secret, job.id, true, QUERY_TIMEOUT)
-        });
-        witnesses::are_enough(lenders.iter().zip(answers).filter(|it| it.1.is_ok()).map(|it| it.0), &job.witnesses)
     }
 }

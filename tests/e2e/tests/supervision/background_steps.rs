@@ -170,6 +170,51 @@ fn a_static_step_whose_helpers_are_all_killed_holds_up_a_distant_rerun_and_is_ki
 }
 
 #[test]
+fn a_static_step_holds_up_a_distant_rerun_although_all_witnesses_that_knew_of_it_have_restarted() {
+    let (mut cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    let step = static_step(folder.as_ref());
+    let script = format!("exec 3<&0; ( until [ -e {step}.go ]; do read -t .1 _; done; exec {step} ) <&3 &");
+    let mut job = launch(&cluster, "", &script);
+    wait_until("the script's end", || !job.is_running());
+    let id = cluster.status().jobs[0].id.clone();
+    cluster.etcd.kill();
+    std::fs::write(format!("{step}.go"), "").unwrap();
+    wait_until("the static step", || job.stdout().contains("ready"));
+    kill_helpers(&cluster);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    cluster.etcd.restart().unwrap();
+    (0..2).for_each(|lender| cluster.restart(lender));
+    // Whoever lists the jobs also removes the entries of dead ones.
+    wait_until("the end of its lease", || cluster.status().jobs.is_empty());
+
+    if let Some(distant) = distant_rerun(&cluster) {
+        wait_until("its verdict", || distant.stderr().contains("static ones") || !distant.stdout().is_empty());
+        assert_eq!(distant.stdout(), "", "it has started beside the static step");
+        cluster.farside(&["cancel", "--forget", &id]).success();
+        distant.wait_for_output("begun");
+    }
+    job.close_input();
+}
+
+#[test]
+fn witnesses_that_restarted_while_a_job_ran_hold_up_no_rerun_once_that_is_dead() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let mut job = launch(&cluster, "", "read _");
+    let witnesses = |cluster: &Cluster| Some(cluster.directory().jobs().unwrap().leased.pop()?.witnesses);
+    let first = farside_e2e::wait_for("the job", || witnesses(&cluster));
+    for lender in 0..2 {
+        cluster.kill(lender);
+        cluster.restart(lender);
+    }
+    wait_until("its entry", || witnesses(&cluster).is_some_and(|now| now.iter().all(|it| !first.contains(it))));
+    kill_helpers(&cluster);
+    job.close_input();
+    if let Some(distant) = distant_rerun(&cluster) {
+        distant.wait_for_output("begun");
+    }
+}
+
+#[test]
 fn a_small_step_of_a_job_that_gets_no_further_agent_holds_up_a_distant_rerun_and_is_killed_by_a_local_one() {
     let cluster = Cluster::start(2, "64MiB");
     let mut job = cluster.run(&["--local-memory=96MiB", "--name=nightly", ONLY_ONE_AGENT], "bash");
@@ -208,6 +253,15 @@ int main(int count, char **words) {
         job.wait_for_output("ready");
         assert!(cluster.directory().jobs().unwrap().leased[0].has_unseen_processes, "{start}");
     }
+
+    // The outer job's gatekeeper stops an inner job's calls.
+    let cluster = Cluster::start(2, "64MiB");
+    let inner = format!("farside run --local-memory=48MiB --name=inner bash -c '{step}-starter bare {step}; true'");
+    let job = launch(&cluster, "", &format!("{inner}; true"));
+    job.wait_for_output("ready");
+    let jobs = cluster.directory().jobs().unwrap().leased;
+    let on_record = Vec::from_iter(jobs.iter().filter(|it| it.has_unseen_processes).map(|it| it.name.as_str()));
+    assert_eq!(on_record, ["nightly", "inner"]);
 }
 
 #[test]

@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use farside_cluster::directory::Witness;
-use farside_cluster::host;
-use farside_wire::Member;
+use farside_wire::{Member, Secret};
+
+use crate::cluster::{self, QUERY_TIMEOUT};
+use crate::directory::{JobRecord, Witness};
+use crate::host;
 
 /// Each is asked every few seconds while etcd is down, by every job.
 const MAX_WITNESSES: usize = 8;
@@ -23,7 +25,50 @@ pub fn choose(members: &[Member]) -> Vec<Witness> {
     candidates.sort_by_cached_key(|lender| {
         *counts.entry(lender.rack().to_owned()).and_modify(|count| *count += 1).or_default()
     });
-    candidates.into_iter().take(MAX_WITNESSES).map(|Member { host, address, .. }| Witness { host, address }).collect()
+    let witness = |Member { id, host, address, .. }| Witness { host, address, lender: Some(id) };
+    candidates.into_iter().take(MAX_WITNESSES).map(witness).collect()
+}
+
+/// Names another of a witness's lenders wherever the named one is no longer among the `members`.
+pub fn follow(members: &[Member], witnesses: &mut [Witness]) {
+    for index in 0..witnesses.len() {
+        let lenders = Vec::from_iter(lenders_of(&witnesses[index], members, witnesses).map(|it| Some(it.id)));
+        if !lenders.is_empty() && !lenders.contains(&witnesses[index].lender) {
+            witnesses[index].lender = lenders[0];
+        }
+    }
+}
+
+fn lenders_of<'a>(witness: &'a Witness, members: &'a [Member], all: &'a [Witness]) -> impl Iterator<Item = &'a Member> {
+    members.iter().filter(move |lender| of(lender, all) == Some(witness))
+}
+
+/// Tells the witnesses that the job has [unseen processes](JobRecord::has_unseen_processes), and says whether a quorum has heard it.
+///
+/// A witness counts only if all its `members` have, as the job cannot know which of them the entry in etcd names.
+pub fn tell_of_unseen_processes(job: &JobRecord, members: &[Member], secret: &Secret) -> bool {
+    let lenders = Vec::from_iter(members.iter().filter(|lender| of(lender, &job.witnesses).is_some()));
+    let tell = |it: &Member| farside_lender::exchange_unseen(it, secret, job.id, true, QUERY_TIMEOUT).map(|_| it.id);
+    let told = BTreeSet::from_iter(cluster::ask_all(lenders.iter().copied(), tell).into_iter().flatten());
+    let has_heard = |witness| lenders_of(witness, members, &job.witnesses).all(|it| told.contains(&it.id));
+    are_enough(lenders.into_iter().filter(|it| of(it, &job.witnesses).is_some_and(has_heard)), &job.witnesses)
+}
+
+/// Whether the job may have [told](tell_of_unseen_processes) its witnesses so, in place of etcd.
+///
+/// Lenders forget that when they restart. So only those that the job's entry names can deny it, and they must leave no quorum over.
+pub fn may_have_heard_of_unseen_processes(job: &JobRecord, roster: &[Member], secret: &Secret) -> bool {
+    let lenders = Vec::from_iter(roster.iter().filter(|lender| of(lender, &job.witnesses).is_some()));
+    let ask = |it: &Member| farside_lender::exchange_unseen(it, secret, job.id, false, QUERY_TIMEOUT);
+    let mut doubtful = Vec::from_iter(&job.witnesses);
+    for (lender, answer) in lenders.iter().zip(cluster::ask_all(lenders.iter().copied(), ask)) {
+        match answer {
+            Ok(true) => return true,
+            Ok(false) => doubtful.retain(|witness| witness.lender != Some(lender.id)),
+            Err(_) => {}
+        }
+    }
+    doubtful.len() >= quorum(&job.witnesses)
 }
 
 /// The witness that a lender speaks for. It is never more than one.
