@@ -32,7 +32,7 @@
 ## Witnesses
 
 A job that was cut off together with one lender ran on beside its rerun for as long as the partition lasted. That lender cannot tell the partition from an outage of etcd.
-So a job now names up to eight [witnesses](../../crates/supervisor/src/agent/witnesses.rs) in its entry, on different hosts, and needs a quorum of them to run without etcd. A rerun waits while a quorum lacks its order, and names them.
+So a job now names up to eight [witnesses](../../crates/cluster/src/witnesses.rs) in its entry, on different hosts, and needs a quorum of them to run without etcd. A rerun waits while a quorum lacks its order, and names them.
 The tests are `a_job_that_is_cut_off_together_with_one…` and `a_rerun_waits_while_the_old_job_could_be_running…`.
 
 | Question | Chosen | Not chosen, by reasoning |
