@@ -21,7 +21,7 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | what runs inside a job | [governor](governor.md), [escape-from-a-crawl](escape-from-a-crawl.md), [plan-from-misses](plan-from-misses.md), [page-faults-first](page-faults-first.md), [rules-of-the-planner](rules-of-the-planner.md), [threads-beside-an-exit](threads-beside-an-exit.md), [mends-since-0.3.0](mends-since-0.3.0.md), [study-new-programs](study-new-programs.md), [warning-of-a-slow-job](warning-of-a-slow-job.md), [general-tier](general-tier.md), [cost-of-the-general-tier](cost-of-the-general-tier.md), [where-twenty-programs-lose](where-twenty-programs-lose.md), [cheaper-twins-and-sectors](cheaper-twins-and-sectors.md), [strands](strands.md), [pruning-twins](pruning-twins.md), [sections-prefetch-distance](sections-prefetch-distance.md), [sorts](sorts.md), [stable-sort-depth-first](stable-sort-depth-first.md), [qsort-fetches-ahead](qsort-fetches-ahead.md), [keys-behind-pointers](keys-behind-pointers.md), [cliffs](cliffs.md), [growth](growth.md), [lost-slices](lost-slices.md), [paging-by-the-run](paging-by-the-run.md), [paging-fewer-round-trips](paging-fewer-round-trips.md), [paging-side-by-side](paging-side-by-side.md), [paging-sweeps-and-tables](paging-sweeps-and-tables.md), [paging-where-a-fault-waits](paging-where-a-fault-waits.md), [study-everyday-operations](study-everyday-operations.md), [one-owner-for-memory](one-owner-for-memory.md), `runtime-*`, `heap-*`, `cache-*`, `sections-*`, `system-calls-*`, [exits-from-rewritten-code](exits-from-rewritten-code.md), [attack-on-the-process](attack-on-the-process.md) |
 | the studies from which the present design follows | `study-*`; [marks](marks.md) has the aims, and the latest figure for each |
 | the network and the cluster | [reads-among-many-lenders](reads-among-many-lenders.md), [sections-two-batches-ahead](sections-two-batches-ahead.md), [sections-fewer-sends](sections-fewer-sends.md), [store-hot-means-saturated](store-hot-means-saturated.md), [store-gathered-objects-stay](store-gathered-objects-stay.md), `store-*`, `lender-*`, `transport-*`, `cluster-*` |
-| how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [promise-verdicts](promise-verdicts.md), [promise-runs](promise-runs.md), [attack-on-the-cluster](attack-on-the-cluster.md), [attack-on-sorts-budgets-and-witnesses](attack-on-sorts-budgets-and-witnesses.md), [attack-on-python-rust-and-the-faster-paths](attack-on-python-rust-and-the-faster-paths.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
+| how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [promise-verdicts](promise-verdicts.md), [promise-runs](promise-runs.md), [attack-on-the-cluster](attack-on-the-cluster.md), [attack-on-sorts-budgets-and-witnesses](attack-on-sorts-budgets-and-witnesses.md), [attack-on-python-rust-and-the-faster-paths](attack-on-python-rust-and-the-faster-paths.md), [attack-on-the-mended-wrong-answers](attack-on-the-mended-wrong-answers.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
 | programs that were not written for us | [first-runs](first-runs.md), [why-loops-forfeit-the-plan](why-loops-forfeit-the-plan.md), [second-runs](second-runs.md) and [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md), [real-software](real-software.md) |
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md), [rescuing-a-job](rescuing-a-job.md), [pipelines-and-schedulers](pipelines-and-schedulers.md), [a-tree-of-processes](a-tree-of-processes.md), [fork-guardian](fork-guardian.md), [fork-keepers](fork-keepers.md), [workers-adopt-inherited-lines](workers-adopt-inherited-lines.md), [diagnosis-in-python](diagnosis-in-python.md), [driver-python-budget](driver-python-budget.md), [driver-python-exactness](driver-python-exactness.md), [driver-python-parts](driver-python-parts.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [layout-of-the-crates](layout-of-the-crates.md), which has the old names, [cache-structure](cache-structure.md) |
