@@ -35,7 +35,7 @@ pub struct Config {
     pub forks: ForkHooks,
     /// Is told of each measure, and may name a new bound on the process, of at most `max_budget_bytes`. Eviction begins at once.
     pub share: fn(Standing) -> Option<usize>,
-    /// Is called when as much as the whole budget has been evicted since the last call, but at most once a second. Whoever has kept memory
+    /// Is called when an eighth of the budget has been evicted since the last call, but at most eight times a second. Whoever has kept memory
     /// all that time without using it should give it back. No lock is held.
     pub after_turnover: fn(),
 }

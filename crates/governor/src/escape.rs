@@ -20,7 +20,7 @@
 
 use std::time::Duration;
 
-use farside_abi::{LINE_BYTES, PAGE_BYTES};
+use farside_abi::PAGE_BYTES;
 
 use crate::paging::fetch::FIRST_RUN_PAGES;
 
@@ -130,8 +130,8 @@ pub struct Escape {
     reported_at: Duration,
     /// How many more faults are taken to be filling local memory, and so say nothing of those to come.
     filling_faults: u32,
-    /// What the plan is expected to add to the nest's own work, as a multiple of that.
-    plan_share: f64,
+    /// Its plan does more than fetch ahead of sweeps, and so adds more to its own work.
+    pages_tables: bool,
 }
 
 impl Escape {
@@ -144,19 +144,13 @@ impl Escape {
             price: FIRST_PRICE.as_secs_f64(),
             reported_at: Duration::ZERO,
             filling_faults: 0,
-            plan_share: CHECKS_SHARE,
+            pages_tables: false,
         }
-    }
-
-    /// Begins on page faults, as its plan only fetches ahead of sweeps, which the pager does too.
-    pub fn page_sweeps_first(&mut self, local_bytes: usize) {
-        self.way = Way::Paged;
-        self.filling_faults = u32::try_from(local_bytes / LINE_BYTES).unwrap_or(u32::MAX);
     }
 
     /// Begins on page faults, which should serve the nest once they have brought its tables into `local_bytes`.
     pub fn page_tables_first(&mut self, local_bytes: usize) {
-        (self.way, self.plan_share) = (Way::Paged, GENERAL_FACTOR);
+        (self.way, self.pages_tables) = (Way::Paged, true);
         self.filling_faults = u32::try_from(local_bytes / (FIRST_RUN_PAGES * PAGE_BYTES)).unwrap_or(u32::MAX);
     }
 
@@ -261,7 +255,13 @@ impl Escape {
 
     /// What a plan that has never run would save. It is negative while page faults take less time than it would add.
     fn paging_seconds(&self, report: &Report) -> f64 {
-        report.waited.min(FAULT * report.waits).as_secs_f64() - self.plan_share * report.running.as_secs_f64()
+        let running = report.running.as_secs_f64();
+        if self.pages_tables {
+            report.waited.min(FAULT * report.waits).as_secs_f64() - GENERAL_FACTOR * running
+        } else {
+            // A fault in a sweep waits for whole lines, and for room for them.
+            report.waited.as_secs_f64() - CHECKS_SHARE * running
+        }
     }
 
     /// What a way without buffers would save. It is negative unless they are used against their grain.
@@ -371,6 +371,15 @@ mod tests {
             escape.way()
         };
         assert_eq!([1000, 1400].map(way_after), [Way::Paged, Way::Planned]);
+    }
+
+    #[test]
+    fn a_sweep_on_page_faults_takes_its_plan_if_few_long_faults_outweigh_the_checks() {
+        let share_on_plan = |waited_ns| {
+            let mut escape = Escape::new(&[Way::Paged, Way::Planned]);
+            run(&mut escape, 10, [(10, 0, 400_000), GENERAL, (8, waited_ns, 400_000)])[0]
+        };
+        assert!(share_on_plan(2) == 0.0 && share_on_plan(8) > 0.9);
     }
 
     #[test]

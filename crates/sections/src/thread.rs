@@ -100,6 +100,9 @@ pub(crate) fn begin_original(known: &'static nests::NestState) -> Option<usize> 
     let job = Job::current()?;
     let begin = |thread: &Thread| {
         let own = thread.0.get_or_init(|| Own::new(job));
+        if let Some(mut frames) = own.frames.try_lock().filter(|_| known.governed.has_plan && !INSIDE.get()) {
+            frames.turn_away(job.now());
+        }
         let mut originals = own.originals.try_borrow_mut().ok()?;
         let len = originals.len().max(known.number + 1);
         originals.resize_with(len, || None);
@@ -227,13 +230,13 @@ impl Frames {
         self.known[number].as_ref().expect("the current nest is known").frame
     }
 
-    fn switch_to(&mut self, job: &'static Job, number: usize, nest: &'static Nest) {
-        let now = job.now();
+    /// The thread begins another nest, with a frame or without. Only the frames that take turns with it keep their memory.
+    fn turn_away(&mut self, now: Duration) {
         if let Some(current) = self.awake.last().and_then(|&current| self.known[current].as_mut()) {
             current.left_at = Some(now);
         }
         self.awake.retain(|&other| {
-            let Some(known) = self.known[other].as_mut().filter(|_| other != number) else { return false };
+            let Some(known) = self.known[other].as_mut() else { return false };
             let takes_turns = known.absence < TURN && known.left_at.is_some_and(|left_at| now - left_at < TURN);
             if !takes_turns {
                 // SAFETY: the thread is inside no nest, so nothing borrows the frame.
@@ -241,6 +244,12 @@ impl Frames {
             }
             takes_turns
         });
+    }
+
+    fn switch_to(&mut self, job: &'static Job, number: usize, nest: &'static Nest) {
+        let now = job.now();
+        self.awake.retain(|&other| other != number);
+        self.turn_away(now);
         self.awake.push(number);
         if number >= self.known.len() {
             self.known.resize_with(number + 1, || None);

@@ -20,6 +20,8 @@ use crate::sys::{self, StatusFile};
 const TICK: Duration = Duration::from_millis(5);
 /// A measure of the rest of the process stands for at least this long, unless a higher one comes.
 const PERIOD: Duration = Duration::from_secs(1);
+/// How many [turns](crate::Config::after_turnover) the budget has, and a period at most.
+const TURNS: u8 = 8;
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor self.
 const READ_TICKS: u32 = 8;
@@ -70,8 +72,8 @@ struct Janitor {
     evictor: &'static Evictor,
     status: StatusFile,
     period_start: Instant,
-    /// All that had been evicted at the last [turnover](crate::Config::after_turnover).
-    turned_bytes: usize,
+    /// All that had been evicted at the last turn, and when that was.
+    turned: (usize, Instant),
     other: RecentPeak,
     sockets: RecentPeak,
     ticks_until_sockets: usize,
@@ -91,7 +93,7 @@ impl Janitor {
             evictor,
             status,
             period_start,
-            turned_bytes: 0,
+            turned: (0, period_start),
             other,
             sockets,
             ticks_until_sockets,
@@ -113,11 +115,17 @@ impl Janitor {
                 self.other.begin_period();
             }
             self.sockets.begin_period();
-            let evicted_bytes = self.evictor.evicted_bytes.load(Relaxed);
-            if evicted_bytes - self.turned_bytes >= self.budget.total_bytes() {
-                self.turned_bytes = evicted_bytes;
-                (self.evictor.config.after_turnover)();
-            }
+        }
+        self.note_turnover();
+    }
+
+    fn note_turnover(&mut self) {
+        let (evicted_bytes, (turned_bytes, turned_at)) = (self.evictor.evicted_bytes.load(Relaxed), self.turned);
+        if evicted_bytes - turned_bytes >= self.budget.total_bytes() / usize::from(TURNS)
+            && turned_at.elapsed() >= PERIOD / TURNS.into()
+        {
+            self.turned = (evicted_bytes, Instant::now());
+            (self.evictor.config.after_turnover)();
         }
     }
 

@@ -39,7 +39,7 @@ impl Governed {
         match switching {
             _ if *governing == Governing::Off => {}
             Switching::FromOriginal => escape.page_tables_first(local_bytes),
-            _ if !relies_on_plan => escape.page_sweeps_first(local_bytes),
+            _ if !relies_on_plan => escape.move_to(Way::Paged),
             _ => {}
         }
         match governing {
