@@ -8,19 +8,23 @@ mod compiled;
 use std::time::{Duration, Instant};
 
 use compiled::{Loop, simple_loop};
-use farside_abi::{Access, Effect, Kind, LINE_BYTES, Section};
+use farside_abi::{Access, Effect, Entry, Kind, LINE_BYTES, Nest, Section};
 use farside_cache::{Cache, Config, ObjectSpec};
 use farside_store::testing::LocalCluster;
 
+unsafe extern "C" {
+    fn farside_enter_2(nest: &Nest) -> Entry;
+}
+
 #[test]
-fn faults_that_turn_the_budget_over_get_the_memory_of_a_loop_that_has_ended() {
+fn a_sweep_on_page_faults_and_any_faults_that_turn_the_budget_over_get_the_memory_of_a_loop_that_has_ended() {
     let cluster = Box::leak(Box::new(LocalCluster::start(2, 256 << 20)));
     let statm = std::fs::read_to_string("/proc/self/statm").unwrap();
     let resident_bytes = 4096 * statm.split(' ').nth(1).unwrap().parse::<usize>().unwrap();
     let after_turnover = farside_sections::give_back_unused;
     let config = Config { after_turnover, ..Config::new(resident_bytes + (48 << 20)) };
     let cache = Cache::start(config, cluster.store()).unwrap();
-    compiled::start_sections(cache, farside_launch::Governing::Off);
+    compiled::start_sections(cache, farside_launch::Governing::Measured);
     let [array, table] = [48, 2].map(|lines| {
         let address_bytes = lines * LINE_BYTES;
         let spec = ObjectSpec { address_bytes, align_bytes: LINE_BYTES, site: "ended", stripe_width: 0, density: 0.0 };
@@ -44,8 +48,13 @@ fn faults_that_turn_the_budget_over_get_the_memory_of_a_loop_that_has_ended() {
     };
     let idle_bytes = cache.usage().buffer_bytes;
     assert_eq!(first_byte(), 1);
-    assert!(table.is_pinned() && cache.usage().buffer_bytes > idle_bytes);
+    assert!(cache.usage().buffer_bytes > idle_bytes);
+    let sweep = simple_loop(Kind::Tile, Effect::Load, 0.0);
+    assert!(unsafe { farside_enter_2(sweep.nest) }.frame.is_null());
+    assert!(cache.usage().buffer_bytes <= idle_bytes, "the loop keeps its buffers into the sweep");
 
+    assert_eq!(first_byte(), 1);
+    assert!(table.is_pinned() && cache.usage().buffer_bytes > idle_bytes);
     let deadline = Instant::now() + Duration::from_secs(120);
     fill(2);
     while table.is_pinned() || cache.usage().buffer_bytes > idle_bytes {

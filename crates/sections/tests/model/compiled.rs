@@ -106,7 +106,7 @@ pub static LAST_BEGUN: AtomicUsize = AtomicUsize::new(0);
 
 /// A rewritten loop, with the runahead slices that its sections and forecasts name.
 pub struct Loop {
-    nest: &'static Nest,
+    pub nest: &'static Nest,
     pub sections: &'static [Section],
     pub accesses: &'static [Access],
     /// How many records each step loads, each only once the one before has arrived.
