@@ -95,4 +95,4 @@ Six other programs ran in the same turns, at 4 GiB with 4 threads, four at a tim
 
 `trade-marks` lost a third, and reads 10% by faults where it read 4%. `call-rating` and `seller-trust` did not build on that machine, at either commit; the cause was not kept.
 
-**Next:** time `pagerank` and `trade-marks` with that rule taken back, and keep it only for the nests that gain.
+[The cause](buffers-of-an-ended-loop.md) proved to be the buffers of the loop before.

@@ -85,4 +85,4 @@ The whole step now counts as the wait, and that nest begins on page faults, whos
 
 ## What it costs elsewhere
 
-On a quiet machine, [`pagerank` with 16 threads and `trade-marks` lost](main-job.md#after-warm-buffers-shorter-loops-and-page-faults-first) in the commit that has this rule, and both read more by faults. `basket-affinity` gained a sixth there, and not two thirds.
+On a quiet machine, [`pagerank` with 16 threads and `trade-marks` lost](main-job.md#after-warm-buffers-shorter-loops-and-page-faults-first) in the commit that has this rule, and both read more by faults. `basket-affinity` gained a sixth there, and not two thirds. [The causes](buffers-of-an-ended-loop.md) were an ended loop's buffers, and the narrower tile.
