@@ -5,7 +5,7 @@
 # make lint      formatting and lints alone, for Rust, Python and the documents' links
 # make soak      the long checks; SOAK='--shard 3/8' does one machine's share, and SOAK='checker fuzz' some parts
 # make regress   compares the corpus with its records; REGRESS='--quick' for counts alone, REGRESS='--core --record' to rewrite those of `make quick`
-# make bench     measures, and writes the tables of docs/reference/performance.md (hours; 32 cores, 128 GiB); BENCH=small needs 8 cores
+# make bench     measures, and writes the tables of docs/reference/performance.md (over an hour; 32 cores, 128 GiB); BENCH=small needs 8 cores
 # make packages  Debian packages and a Python wheel, in target/packages
 # make install   the tools, under PREFIX; `make uninstall` removes them
 #
