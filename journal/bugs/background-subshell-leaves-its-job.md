@@ -54,3 +54,10 @@ A statically linked program that is all that is left of a job whose agent and ga
 
   A step holds the socket for a moment as it starts, and could keep it. It could already end the job through the shared state.
 - **What held:** `farside cancel` ended six kinds of orphan within 4 s: after `setsid`, `su` and `env -i`, with `SIGTERM` ignored or trapped, and a chain of forks. 32 statuses of 32 were right. A daemon held neither the caller's pipe nor its `flock`.
+
+## A step that keeps handing over to a child
+
+A static step that forked and exited every 4 ms was missed by both listings of `/proc`, on a crowded machine. Its job was reported to have ended, so a rerun started at once, and the step published after it.
+Listing twice had only made that rarer. Ids are handed out in order, and a child has its own before its parent is gone. So each search now [goes on through the new ids](../../crates/shelter/src/newcomers.rs) until there are none,
+and acts on each process as it finds it. That serves the job's end, the exit's own look, the record of unseen processes, and stopping. The exit lists `/proc` once, not twice.
+The test is `a_step_that_hands_over_to_a_child…`. It relies on the last field of `/proc/loadavg`, which some sandboxes feign.

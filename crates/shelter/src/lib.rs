@@ -12,6 +12,7 @@ mod ending;
 mod file_limit;
 pub mod floats;
 mod last_acts;
+mod newcomers;
 mod notices;
 mod others;
 mod overflow_tables;
@@ -36,6 +37,7 @@ pub use last_acts::{
     PRINTING_TIME, WINDING_UP_TIME, decide_ending, end_job, end_job_after, follow_ending, share_ending, unshare_ending,
     yield_to_ending,
 };
+pub use newcomers::Newcomers;
 pub use notices::{keep_standard_error, say};
 pub use others::{MARKED_LIMITS, is_last_process, is_mark, marked_limits};
 pub use overflow_tables::{Kept, Poller};

@@ -10,6 +10,7 @@ use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::process::{Pid, Resource, Signal, kill_process};
 
 use crate::Ending;
+use crate::newcomers::Newcomers;
 use crate::proc::{self, number};
 
 /// The soft limits that carry marks, with their lines in `/proc/PID/limits`. Linux ignores the first, and no thread could reach a
@@ -38,10 +39,9 @@ pub fn is_mark(limit: u64) -> bool {
 
 /// Whether the caller is certainly the last of its job's processes. It gives up as soon as `may_go_on` is false.
 pub fn is_last_process(ending: &Ending, mut may_go_on: impl FnMut() -> bool) -> bool {
-    let mut look =
+    let look =
         |_, is_marked| if is_marked || !may_go_on() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    // A process that hands over to a child just as the list is read can be missed once.
-    (0..2).all(|_| visit_others(ending, &mut look).is_some())
+    visit_others(ending, look).is_some()
 }
 
 /// Signals all that have the job's mark, but for this process and the first. It goes round until no more have come.
@@ -73,11 +73,15 @@ fn visit_others(ending: &Ending, mut visit: impl FnMut(Pid, bool) -> ControlFlow
     if !is_marked(own) {
         return None;
     }
-    let mut entries = RawDir::new(folder, &mut buffer);
+    let mut visit = |pid: u32| match pid == own {
+        true => Some(()),
+        false => visit(Pid::from_raw(pid.cast_signed())?, is_marked(pid)).continue_value(),
+    };
+    let (mut newcomers, mut entries) = (Newcomers::from_now_on(), RawDir::new(folder, &mut buffer));
     while let Some(entry) = entries.next() {
-        if let Some(pid) = number(entry.ok()?.file_name().to_bytes()).filter(|&pid| pid != own) {
-            visit(Pid::from_raw(pid.cast_signed())?, is_marked(pid)).continue_value()?;
+        if let Some(pid) = number(entry.ok()?.file_name().to_bytes()) {
+            visit(pid)?;
         }
     }
-    Some(())
+    newcomers.try_for_each(visit)
 }

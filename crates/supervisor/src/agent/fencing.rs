@@ -172,17 +172,13 @@ impl<'a> Fence<'a> {
     /// The job's processes on this machine.
     fn leftovers(&self) -> impl Iterator<Item = u32> {
         let (old, own) = (Mark::of(self.job.id), Mark::of(self.rerun));
-        family::all().filter(move |&pid| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid))
+        family::all_and_newcomers().filter(move |&pid| Mark::all_on(pid).any(|mark| mark == old) && !own.is_on(pid))
     }
 
     /// Kills the job's processes on this machine. Call it if no helper of its own may be left to do that.
     fn kill_leftovers(&self) {
         // All are stopped first, so that none takes another's end for the end of its input.
-        let mut stopped = Vec::new();
-        while let running @ [_, ..] = &Vec::from_iter(self.leftovers().filter(|pid| !stopped.contains(pid)))[..] {
-            family::signal(running, Signal::STOP);
-            stopped.extend(running);
-        }
+        let stopped = Vec::from_iter(self.leftovers().inspect(|&pid| family::signal(&[pid], Signal::STOP)));
         family::signal(&stopped, Signal::KILL);
     }
 

@@ -1,5 +1,6 @@
 //! Finding a process's descendants.
 
+use farside_shelter::Newcomers;
 use farside_shelter::proc::{self, Stat};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -8,6 +9,12 @@ pub fn all() -> impl Iterator<Item = u32> {
     let entries =
         std::fs::read_dir("/proc").ok().filter(|_| proc::is_of_this_namespace()).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+}
+
+/// Like [`all`], and then the [newcomers](Newcomers), of which some may come twice. Act on each before taking the next.
+pub fn all_and_newcomers() -> impl Iterator<Item = u32> {
+    let newcomers = proc::is_of_this_namespace().then(Newcomers::from_now_on);
+    all().chain(newcomers.into_iter().flatten())
 }
 
 /// `None` once the process has gone.

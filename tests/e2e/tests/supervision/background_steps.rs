@@ -65,6 +65,22 @@ fn an_inner_jobs_orphan_keeps_the_outer_job_too() {
 }
 
 #[test]
+fn a_step_that_hands_over_to_a_child_without_a_pause_keeps_its_job_and_a_rerun_ends_it() {
+    const SOURCE: &str = r#"#include <poll.h>
+#include <unistd.h>
+int main(void) {
+    while (!poll(&(struct pollfd){0, POLLIN}, 1, 1)) if (fork() > 0) _exit(0);
+    write(1, "published\n", 10);
+}"#;
+    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
+    std::fs::write(folder.path().join("relay.c"), SOURCE).unwrap();
+    command("clang-22").args(["-static", "relay.c", "-o", "relay"]).current_dir(&folder).success();
+    let job = launch(&cluster, "", &format!("{}/relay; true", folder.path().display()));
+    wait_until("the script's end", || !job.is_running());
+    assert_rerun_ends_it(&cluster, job);
+}
+
+#[test]
 fn a_job_ends_with_its_last_background_step() {
     let cluster = Cluster::start(2, "64MiB");
     let job = launch(&cluster, "", "exec 3<&0; ( read _ <&3; sleep 1 & ) &");

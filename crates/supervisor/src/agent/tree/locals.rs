@@ -144,8 +144,12 @@ impl Locals {
     pub(super) fn stop_all_but(&self, spared: impl Fn() -> Vec<u32>, stopped: &mut Vec<u32>) {
         loop {
             let (mut running, spared) = (self.all(), spared());
-            running.retain(|&pid| !spared.contains(&pid) && !stopped.contains(&pid) && can_be_ended(pid));
+            let is_running = |pid: &u32| !spared.contains(pid) && !stopped.contains(pid) && can_be_ended(*pid);
+            running.retain(is_running);
             family::sort_by_descent(&mut running);
+            if running.is_empty() {
+                running.extend(self.marked().filter(is_running).inspect(|&pid| family::signal(&[pid], Signal::STOP)));
+            }
             if running.is_empty() {
                 // One may have ended before it could be stopped, and a stranger may soon have its id.
                 return stopped.retain(|&pid| can_be_ended(pid));
@@ -162,21 +166,19 @@ impl Locals {
 
     /// The job's processes that show no life of their own, since they have not joined it.
     pub fn without_runtime(&self) -> Vec<u32> {
-        let mut pids = self.find_with_orphans();
-        pids.retain(|&pid| !SharedJobState::is_mapped_by(pid) && is_alive(pid));
+        let is_unseen = |pid: &u32| !SharedJobState::is_mapped_by(*pid) && is_alive(*pid);
+        let mut pids = Vec::from_iter(self.find_with_orphans().into_iter().filter(is_unseen));
+        if pids.is_empty() {
+            let seated = self.audience.pids();
+            pids.extend(self.marked().filter(|pid| !seated.contains(pid)).find(is_unseen));
+        }
         pids
     }
 
     /// One that is left, and that a signal of ours could end.
     pub(super) fn any_left(&self) -> Option<(u32, OwnedFd)> {
-        let find = || {
-            self.find_with_orphans()
-                .into_iter()
-                .filter(|&pid| can_be_ended(pid))
-                .find_map(|pid| Some((pid, handle_of(pid).ok()?)))
-        };
-        // A process that hands over to a child just as the list is read can be missed once.
-        find().or_else(find)
+        let all = self.find_with_orphans().into_iter().chain(std::iter::once_with(|| self.marked()).flatten());
+        all.filter(|&pid| can_be_ended(pid)).find_map(|pid| Some((pid, handle_of(pid).ok()?)))
     }
 
     /// With those that have process slots, and those of inner jobs.
@@ -187,6 +189,11 @@ impl Locals {
 
     /// Anybody could wear the job's mark. That earns it the job's signals, but no part of the budget.
     fn find_with_orphans(&self) -> Vec<u32> {
+        self.find(BTreeSet::from_iter(self.marked()), true)
+    }
+
+    /// The job's processes that wear its mark, each as it is found. A list of them can lose all that hand over to a child meanwhile.
+    fn marked(&self) -> impl Iterator<Item = u32> {
         let mut marks = vec![self.mark];
         marks.extend(
             self.seceded()
@@ -194,7 +201,15 @@ impl Locals {
                 .filter(|it| it.2 == Outsider::InnerJob)
                 .filter_map(|(pid, process, _)| Mark::on(*pid).filter(|_| !has_ended(process, Some(Duration::ZERO)))),
         );
-        self.find(family::all().filter(|&pid| Mark::all_on(pid).any(|it| marks.contains(&it))), true)
+        let is_marked = move |&pid: &u32| Mark::all_on(pid).any(|it| marks.contains(&it));
+        family::all_and_newcomers().filter(is_marked).filter(|&pid| self.belongs(pid, true))
+    }
+
+    fn belongs(&self, pid: u32, with_inner_jobs: bool) -> bool {
+        let is_outside =
+            self.seceded().iter().any(|it| it.0 == pid && !(with_inner_jobs && it.2 == Outsider::InnerJob));
+        // The first process of a container adopts its own agent.
+        pid != std::process::id() && !is_outside && !family::runs_farside(pid) && !self.is_in_rerun(pid)
     }
 
     /// Those of `known` that belong here, and all that descend from them or from a process with a process slot.
@@ -202,12 +217,7 @@ impl Locals {
         for (pid, ..) in self.seceded().extract_if(.., |(_, process, _)| has_ended(process, Some(Duration::ZERO))) {
             self.checkpoint.erase(Key::Seceded(pid));
         }
-        // The first process of a container adopts its own agent.
-        let belongs = |pid| {
-            let is_outside =
-                self.seceded().iter().any(|it| it.0 == pid && !(with_inner_jobs && it.2 == Outsider::InnerJob));
-            pid != std::process::id() && !is_outside && !family::runs_farside(pid) && !self.is_in_rerun(pid)
-        };
+        let belongs = |pid| self.belongs(pid, with_inner_jobs);
         let seated = self.audience.pids();
         let unseated = known.into_iter().filter(|&pid| !seated.contains(&pid) && belongs(pid));
         family_of(seated.iter().copied().chain(unseated).collect(), belongs).split_off(seated.len())
