@@ -51,7 +51,7 @@ In `family` and `faults-overlap-family` the job ended with status 78, as the len
   With the copies ahead of a sweep taken out of 88f5b57d, one run each, `faults-overlap-family` ended at the same request, and `family` held. So that one is near the edge, and four runs cannot show whether those copies move it.
 - **The cluster was full.** That seed keeps three snapshots alive while the heap is rewritten, and [each can cost the whole heap again](../docs/jobs/sizing.md). `family` had used 1,748 of 2,240 MiB, with 448 kept for repair.
 - **With lenders twice as large,** both held, and took at most 1,932 and 2,304 MiB. That was a diagnosis, and does not make them pass.
-- **It stays open.** A `fork` reserves no room for those bytes, and a store cannot be refused. So a full cluster ends the job, where promise 5 would have it refuse an allocation. Whether all that room was needed was not worked out line by line.
+- **[A quarter of that room was not needed](narrowing-snapshots.md),** as it turned out later. A `fork` reserves no room for those bytes, and a store cannot be refused. So a full cluster ends the job, where promise 5 would have it refuse an allocation.
 
 ## Wrong guesses
 

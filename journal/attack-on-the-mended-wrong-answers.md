@@ -7,7 +7,7 @@ Someone who wrote none of the fixes went through it at 0c93a12f, and attacked ea
 
 | What | State |
 |---|---|
-| A leftover that hands over to a forked child every 4 ms was missed by both of the agent's looks for a job's last process. The job counted as ended, its rerun started at once, and the leftover published after it. No fault was needed. At 400 ms it was seen | See [its page](bugs/background-subshell-leaves-its-job.md#attempts-to-break-it) |
+| A leftover that hands over to a forked child every 4 ms was missed by both of the agent's looks for a job's last process. The job counted as ended, its rerun started at once, and the leftover published after it. No fault was needed. At 400 ms it was seen | [Mended](bugs/background-subshell-leaves-its-job.md#a-step-that-keeps-handing-over-to-a-child) |
 
 ## Held
 

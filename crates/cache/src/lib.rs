@@ -275,6 +275,12 @@ impl Cache {
         self.saver.sync(local)
     }
 
+    /// Says whether the lenders have all of the [adopted](Adoption) line at `start`. If so, it drops what syncs had copied of that.
+    /// Do not call it during a sync.
+    pub fn settle_adopted_line(&self, start: usize) -> bool {
+        self.saver.settle_adopted_line(start)
+    }
+
     /// The descriptor by which faults arrive. Far memory reads as zeros once no copy of it is open.
     pub fn userfault(&self) -> BorrowedFd<'_> {
         self.lines.userfault.as_fd()

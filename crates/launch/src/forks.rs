@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub const LINES_IN_A_REPORT: usize = 32;
 /// The limit on an encoded [`Report`].
 pub const MAX_REPORT_BYTES: usize = 160 << 10;
+/// A [`Message`] has three words. So the first of `Unneeded` is this plus its fork.
+const FIRST_UNNEEDED: u64 = 1 << 63;
 /// Why a job ends that has forked children and no guardian.
 pub const WITHOUT_GUARDIAN: &str = "the job's guardian has been killed, and the child of a `fork` cannot read far memory \
     without that process. The whole job ends here rather than lose the child's work";
@@ -84,12 +86,16 @@ pub enum Message {
     Adopted(Range<usize>),
     /// The child could not take those lines after all. It still has every page there. With such a socket too.
     Kept(Range<usize>),
+    /// The child's own heap on the lenders has all of these lines, which it has adopted.
+    Saved(Range<usize>),
     /// The guardian's answer. To `DeviceWanted` it comes with the device, and to `Ready` with the lifeline.
     Done,
     /// The same answer to `Ready`, if the child must keep its userfaultfd open itself.
     KeepUserfault,
     /// To a parent: nobody reads this fork's snapshot any more.
     Released(u64),
+    /// To a parent: nobody reads these lines of this fork's snapshot any more.
+    Unneeded(u64, Range<usize>),
     /// From the agent, with the guardian's end of the socket of the program that has the heap with this number.
     NewHeap(u32),
 }
@@ -131,6 +137,8 @@ impl Message {
             Self::Sync => [12, 0, 0],
             Self::Adopted(ref lines) => [30, lines.start as u64, lines.end as u64],
             Self::Kept(ref lines) => [32, lines.start as u64, lines.end as u64],
+            Self::Saved(ref lines) => [33, lines.start as u64, lines.end as u64],
+            Self::Unneeded(fork, ref lines) => [FIRST_UNNEEDED + fork, lines.start as u64, lines.end as u64],
             Self::Estranged => [20, 0, 0],
             Self::Released(fork) => [30, fork, 0],
             Self::NewHeap(heap) => [31, heap.into(), 0],
@@ -160,6 +168,8 @@ impl Message {
             12 => Self::Sync,
             30 if start < end => Self::Adopted(start..end),
             32 if start < end => Self::Kept(start..end),
+            33 if start < end => Self::Saved(start..end),
+            FIRST_UNNEEDED.. if start < end => Self::Unneeded(kind - FIRST_UNNEEDED, start..end),
             20 => Self::Estranged,
             30 => Self::Released(first),
             31 => Self::NewHeap(first.try_into().map_err(|_| Errno::PIPE)?),

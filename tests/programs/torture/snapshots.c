@@ -287,6 +287,58 @@ static void overwrite_beside_children(int first_syncs) {
     for (int status; wait(&status) > 0;) CHECK(status == 0);
 }
 
+static size_t resident_bytes(void) {
+    size_t pages;
+    FILE *sizes = fopen("/proc/self/statm", "r");
+    CHECK(fscanf(sizes, "%*u %zu", &pages) == 1 && !fclose(sizes));
+    return pages * PAGE;
+}
+
+// They have room for the parent's table and the worker's, but not for the old bytes too. It still reads the block that it has left alone.
+CASE(worker_needs_no_old_bytes_of_what_it_has_overwritten) {
+    uint8_t *data = filled(2 * LARGE, 0), *last = filled(8 * MIB, 1);
+    int go[2], ready[2];
+    CHECK(!pipe(go) && !pipe(ready));
+    pid_t worker = fork();
+    if (!worker) {
+        CHECK(!farside_sync());
+        fill(data, 2 * LARGE, 2);
+        // Only a job has that variable. Its sync would copy what has yet to be adopted.
+        while (getenv("MARK") && resident_bytes() > LARGE) usleep(10000);
+        CHECK(!farside_sync() && write(ready[1], "", 1) == 1 && !close(go[1]) && !read(go[0], &(char){0}, 1));
+        pid_t child = fork();
+        if (child) await(child);
+        _exit(!is_filled(data, 2 * LARGE, 2) || !is_filled(last, 8 * MIB, 1));
+    }
+    CHECK(!close(ready[1]) && read(ready[0], &(char){0}, 1) == 1);
+    fill(last, 8 * MIB, 3);
+    fill(data, 2 * LARGE, 4);
+    CHECK(!farside_sync() && !close(go[1]));
+    await(worker);
+    CHECK(is_filled(data, 2 * LARGE, 4));
+}
+
+// A worker's child shares its snapshot, and still reads what the worker and the parent have both overwritten.
+CASE(workers_child_keeps_what_the_worker_has_overwritten) {
+    uint8_t *data = filled(LARGE, 0);
+    int go[2], ready[2];
+    CHECK(!pipe(go) && !pipe(ready));
+    pid_t worker = fork();
+    if (!worker) {
+        pid_t child = fork();
+        if (!child) _exit(close(go[1]) || read(go[0], &(char){0}, 1) || !is_filled(data, LARGE, 0));
+        CHECK(!farside_sync());
+        fill(data, LARGE, 1);
+        CHECK(!farside_sync() && !usleep(500000) && write(ready[1], "", 1) == 1 && !close(go[1]));
+        await(child);
+        _exit(!is_filled(data, LARGE, 1));
+    }
+    CHECK(!close(ready[1]) && read(ready[0], &(char){0}, 1) == 1);
+    fill(data, LARGE, 2);
+    CHECK(!farside_sync() && !close(go[1]));
+    await(worker);
+}
+
 CASE(no_room_for_old_bytes) { overwrite_beside_children(0); }
 CASE(no_room_for_synced_bytes) { overwrite_beside_children(1); }
 

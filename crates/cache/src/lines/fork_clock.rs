@@ -4,14 +4,16 @@
 //! from before its own tick until the kernel has copied the process: meanwhile no line's bytes begin to change on the lenders, and no
 //! page leaves that the lenders may lack. So what is listed of the lenders before the fork is true at its instant.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use farside_critical::SpinWait;
+use rangemap::RangeSet;
 use rustix_futex_sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
+use crate::address::LineId;
 use crate::sys::Lock;
 
 /// One of the job's forks, by its time.
@@ -23,8 +25,8 @@ pub(crate) struct ForkClock {
     time: AtomicU64,
     /// It goes up just before and just after each fork, so it is odd while the kernel may be copying the process.
     phase: AtomicU64,
-    /// The times of the forks whose snapshots are still needed.
-    snapshots: Lock<BTreeSet<u64>>,
+    /// The times of the forks whose snapshots are still needed, each with the addresses of the lines that it no longer needs.
+    snapshots: Lock<BTreeMap<u64, RangeSet<usize>>>,
     has_snapshots: AtomicBool,
     /// A fork holds it exclusively while the phase is odd.
     /// A fork never queues for it, as a thread that holds it could then not take it again.
@@ -66,9 +68,11 @@ impl ForkClock {
         self.has_snapshots.load(SeqCst)
     }
 
-    /// Whether a snapshot that is still needed has one of these times.
-    pub fn any_within(&self, times: Range<u64>) -> bool {
-        self.has_snapshots() && !times.is_empty() && self.snapshots.lock().range(times).next().is_some()
+    /// Whether a snapshot that still needs the line has one of these times.
+    pub fn any_within(&self, times: Range<u64>, line: LineId) -> bool {
+        self.has_snapshots()
+            && !times.is_empty()
+            && self.snapshots.lock().range(times).any(|(_, unneeded)| !unneeded.contains(&line.start()))
     }
 
     /// Keeps forks out while dirty pages are unmapped for a moment: a child would lack them, and so would the lenders.
@@ -110,7 +114,7 @@ impl ForkClock {
     pub fn add_snapshot(&self) -> Fork {
         self.change_snapshots(|snapshots| {
             let time = self.tick();
-            snapshots.insert(time);
+            snapshots.insert(time, RangeSet::new());
             Fork(time)
         })
     }
@@ -133,7 +137,13 @@ impl ForkClock {
         self.change_snapshots(|snapshots| snapshots.remove(&fork.0));
     }
 
-    fn change_snapshots<T>(&self, change: impl FnOnce(&mut BTreeSet<u64>) -> T) -> T {
+    pub fn forget_lines(&self, fork: Fork, lines: Range<usize>) {
+        if let Some(unneeded) = self.snapshots.lock().get_mut(&fork.0) {
+            unneeded.insert(lines);
+        }
+    }
+
+    fn change_snapshots<T>(&self, change: impl FnOnce(&mut BTreeMap<u64, RangeSet<usize>>) -> T) -> T {
         let mut snapshots = self.snapshots.lock();
         let result = change(&mut snapshots);
         self.has_snapshots.store(!snapshots.is_empty(), SeqCst);

@@ -131,13 +131,13 @@ impl LineGuard<'_> {
 
     /// Whether the lenders' bytes must be copied before they may change.
     pub fn lacks_copy(&self) -> bool {
-        self.lines.forks.any_within(self.current_since()..self.lacks_copy_until())
+        self.lines.forks.any_within(self.current_since()..self.lacks_copy_until(), self.id)
     }
 
     /// Call it just before the lenders' bytes may change. Returns false if they must not yet.
     pub fn leave_version(&mut self) -> bool {
         let (forks, epoch) = (&self.lines.forks, Some(self.line.epoch));
-        if !forks.any_within(self.current_since()..u64::MAX) {
+        if !forks.any_within(self.current_since()..u64::MAX, self.id) {
             return true;
         }
         // Snapshots come and go meanwhile, so a second look at the same times might find none.
@@ -177,17 +177,17 @@ impl LineGuard<'_> {
     /// Lets sweeps find what has just been kept for these times.
     fn enlist(&self, times: Range<u64>) {
         self.lines.keeper_work.with_history.lock().insert(self.id);
-        if !self.lines.forks.any_within(times) {
+        if !self.lines.forks.any_within(times, self.id) {
             self.lines.keeper_work.ask_for_sweep();
         }
     }
 
     /// Drops what no snapshot needs any more, and hands over the spots that this frees.
     pub fn sweep_history(&mut self, free: &mut Vec<Spot>) {
-        let (forks, mut since) = (&self.lines.forks, 0);
+        let (forks, id, mut since) = (&self.lines.forks, self.id, 0);
         let Some(history) = &mut self.history else { return };
         let is_needless =
-            |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until);
+            |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until, id);
         free.extend(history.versions.extract_if(.., is_needless).filter_map(|version| version.spot));
         if self.history.take_if(|history| history.versions.is_empty()).is_some() {
             self.lines.keeper_work.with_history.lock().remove(&self.id);

@@ -147,6 +147,12 @@ impl Forks {
         self.lines.keeper_work.ask_for_sweep();
     }
 
+    /// Nobody will read these lines of the fork's snapshot any more.
+    pub fn release_lines(&self, fork: Fork, lines: Range<usize>) {
+        self.lines.forks.forget_lines(fork, lines);
+        self.lines.keeper_work.ask_for_sweep();
+    }
+
     /// Ends the job with status 78.
     pub fn end_job(&self, why: &str) -> ! {
         self.config.end_with(farside_abi::EXIT_REFUSED, why)

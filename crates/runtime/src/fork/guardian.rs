@@ -148,6 +148,10 @@ impl Guardian {
 
     fn listen(&self) {
         while let Ok((message, _)) = Message::receive(&self.socket) {
+            if let Message::Unneeded(fork, lines) = message {
+                self.job.cache.forks.release_lines(Fork(fork), lines);
+                continue;
+            }
             let mut state = self.state.lock();
             if let Message::Released(fork) = message {
                 self.job.cache.forks.release(Fork(fork));

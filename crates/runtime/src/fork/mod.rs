@@ -248,6 +248,15 @@ pub(crate) fn leave_snapshots(lines: &std::ops::Range<usize>, take: impl FnOnce(
     })
 }
 
+/// Tells the guardian that this worker's own heap has all of these adopted lines. If that fails, they only take room twice.
+pub(crate) fn report_saved(lines: std::ops::Range<usize>) {
+    without_forks(|| {
+        for socket in connection::servers().filter_map(|(_, connection)| connection.socket()) {
+            let _ = Message::Saved(lines.clone()).send(socket, None);
+        }
+    });
+}
+
 /// Call it when the guardian has hung up.
 fn end_without_guardian() -> ! {
     // A guardian that lives has a truer message. The kernel closes a connection for which it has no descriptor before it knows.

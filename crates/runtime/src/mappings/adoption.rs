@@ -41,6 +41,8 @@ struct State {
     adoption: Adoption,
     /// The lines that the cache serves now.
     adopted: RangeSet<usize>,
+    /// Those of them that have not been seen whole on the lenders. Until then the snapshot keeps them, as a sync may have relied on it.
+    unsaved: RangeSet<usize>,
     /// Those that could not be taken. A call on one may change that.
     unfit: RangeSet<usize>,
     /// How many syncs are under way.
@@ -67,8 +69,9 @@ pub(crate) fn keep_local(pages: &Range<usize>) -> Result<(), c_int> {
 
 /// Call it when a forked child has become a worker.
 pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
-    let (adoption, (adopted, unfit)) = (Adoption::new(job.cache.space, &job.cache.protection), Default::default());
-    let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unfit, syncs: 0 }));
+    let (adoption, (adopted, unsaved, unfit)) =
+        (Adoption::new(job.cache.space, &job.cache.protection), Default::default());
+    let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unsaved, unfit, syncs: 0 }));
     let (mut least_bytes, mut due) = (0, Instant::now());
     let watch = move || {
         loop {
@@ -87,6 +90,7 @@ pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
 fn adopt_surplus(state: &Mutex<State>) -> Duration {
     loop {
         let (start, mut state) = (Instant::now(), state.lock());
+        state.report_saved_lines();
         let surplus = state.surplus();
         if surplus.is_empty() || !job::wake_for_adoption(state.job, fork::is_served()) {
             return SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()).min(PAUSE_AFTER_REFUSAL);
@@ -225,6 +229,17 @@ impl State {
         lines.into_iter().filter(|&(_, bytes)| !fits(bytes)).collect::<BTreeMap<_, _>>().into_keys().collect()
     }
 
+    /// Lets the lenders drop their other copies of the adopted lines that have reached them.
+    fn report_saved_lines(&mut self) {
+        let starts =
+            self.unsaved.iter().filter(|_| self.syncs == 0).flat_map(|lines| lines.clone().step_by(LINE_BYTES));
+        let saved = starts.filter(|&start| self.job.cache.settle_adopted_line(start));
+        for lines in RangeSet::from_iter(saved.map(|start| start..start + LINE_BYTES)) {
+            self.unsaved.remove(lines.clone());
+            fork::report_saved(lines);
+        }
+    }
+
     fn adopt(&mut self, lines: Vec<usize>) -> Result<(), AllocError> {
         let mappings = farside_shelter::privately(forked::private_mappings).unwrap_or_default();
         for line in lines.into_iter().map(|start| start..start + LINE_BYTES) {
@@ -235,6 +250,7 @@ impl State {
                 self.adoption.reserve(&line)?;
                 // Whoever spares it from now on finds it committed, and takes a wire.
                 if !spared::contains(line.start) && self.take(&line, kinds().all(|it| !it.is_window)) {
+                    self.unsaved.insert(line.clone());
                     self.adopted.insert(line);
                     continue;
                 }
@@ -303,6 +319,7 @@ impl State {
         for start in runs.flat_map(|run| run.step_by(LINE_BYTES)).collect::<Vec<_>>() {
             self.adoption.give_back(&(start..start + LINE_BYTES))?;
             self.adopted.remove(start..start + LINE_BYTES);
+            self.unsaved.remove(start..start + LINE_BYTES);
         }
         Ok(())
     }

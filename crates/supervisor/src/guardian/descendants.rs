@@ -1,11 +1,13 @@
 //! What the guardian hears from forked processes. Each is known by its connection and its userfaultfd, and can ask only for its own snapshot.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 
 use farside_launch::forks::Message;
 use farside_shelter::Kept;
+use rangemap::RangeSet;
 use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
 use rustix::process::{PidfdFlags, Resource, pidfd_open};
@@ -14,7 +16,7 @@ use super::memory::{Ending, Memory};
 use super::readers::Effort;
 use super::reads::{Read, Sync};
 use super::snapshot::Snapshot;
-use super::userfault::Userfault;
+use super::userfault::{Event, Userfault};
 use super::{Descendant, Guardian, Source, TURN, keep, keep_socket};
 
 /// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this fraction of that.
@@ -64,8 +66,23 @@ impl Guardian {
     pub(crate) fn remove_if_gone(&mut self, number: u64) {
         if self.descendants.get(&number).is_some_and(|one| !one.is_served || !one.has_memory()) {
             // Others have its userfaultfd open too, so closing that would not do.
-            let userfault = self.descendants.remove(&number).and_then(|one| one.userfault);
+            let one = self.descendants.remove(&number).inspect(|one| one.snapshot.borrow_mut().may_narrow = true);
+            let userfault = one.and_then(|one| one.userfault);
             userfault.inspect(|userfault| self.poller.remove(&userfault.0));
+        }
+    }
+
+    /// Has each snapshot that may have lines to spare give those up.
+    pub(crate) fn narrow_snapshots(&self) {
+        let mut needs = HashMap::new();
+        let may_narrow = |snapshot: &Snapshot| snapshot.may_narrow && snapshot.is_described;
+        for one in self.descendants.values().filter(|one| may_narrow(&one.snapshot.borrow())) {
+            let (_, needed) =
+                needs.entry(Rc::as_ptr(&one.snapshot)).or_insert_with(|| (&one.snapshot, RangeSet::new()));
+            needed.extend(one.memory.needed_lines());
+        }
+        for (snapshot, needed) in needs.into_values() {
+            snapshot.borrow_mut().narrow_to(&needed);
         }
     }
 
@@ -84,7 +101,9 @@ impl Guardian {
                     self.remove_if_gone(number);
                 }
                 Ok((Message::Birth, socket)) if one.is_served => {
-                    let (memory, snapshot) = (one.memory.clone(), Rc::clone(&one.snapshot));
+                    let (mut memory, snapshot) = (one.memory.clone(), Rc::clone(&one.snapshot));
+                    // Those are its parent's to save.
+                    memory.unsaved.clear();
                     let (is_estranged, child) = (one.is_estranged, self.admit(socket, memory, snapshot)?);
                     self.descendants.entry(child).and_modify(|child| child.is_estranged = is_estranged);
                     self.descendants[&child]
@@ -105,6 +124,10 @@ impl Guardian {
                 Ok((Message::Kept(lines), socket)) => {
                     one.userfault.iter().try_for_each(|userfault| one.memory.take_back(&lines, userfault))?;
                     confirm(socket);
+                }
+                Ok((Message::Saved(lines), _)) => {
+                    one.memory.unsaved.remove(lines);
+                    one.snapshot.borrow_mut().may_narrow = true;
                 }
                 Ok(_) if one.is_served => {}
                 Ok((Message::DeviceWanted, _)) => {
@@ -146,6 +169,7 @@ impl Guardian {
                 break;
             };
             let Some(event) = userfault.next_event() else { break };
+            snapshot.borrow_mut().may_narrow |= matches!(event, Event::Discarded(_) | Event::Unmapped(_));
             let wanted = memory.on(event, userfault, &snapshot.borrow())?;
             if let Some(range) = wanted {
                 self.begin_read(Read { descendant: number, range, effort: Effort::default() })?;

@@ -13,6 +13,7 @@ use farside_abi::LINE_BYTES;
 use farside_launch::forks::Message;
 use farside_shelter::Kept;
 use farside_wire::{SlabId, StoredLine};
+use rangemap::RangeSet;
 
 use super::copies::Copies;
 
@@ -32,8 +33,8 @@ pub(crate) struct Heap {
     pub followed_at: Option<Instant>,
     /// What the process has yet to be told. It may be stopped.
     unsent: VecDeque<Message>,
-    /// Those whose snapshots are in use.
-    forks: BTreeSet<u64>,
+    /// Those whose snapshots are in use, each with the lines that its descendants no longer need.
+    forks: BTreeMap<u64, RangeSet<usize>>,
     /// Those of them whose children have asked for a sync.
     pub synced: BTreeSet<u64>,
     /// Those that have been [rescued](super::rescue). The process takes them for released.
@@ -72,11 +73,11 @@ impl Heap {
 
     /// Adds to the snapshot of the latest fork.
     pub fn add(&mut self, fork: u64, lines: Vec<StoredLine>) {
-        let previous = self.forks.range(..fork).next_back().copied();
+        let previous = self.forks.range(..fork).next_back().map(|(&fork, _)| fork);
         if self.forks.is_empty() {
             self.followed_at = self.followed_at.map(|_| Instant::now());
         }
-        self.forks.insert(fork);
+        self.forks.entry(fork).or_default();
         for StoredLine { start, slab, offset, holes } in lines {
             let (place, versions) =
                 ((slab.id, offset), self.lines.entry(start).or_insert_with(|| Vec::with_capacity(1)));
@@ -97,7 +98,12 @@ impl Heap {
     }
 
     fn version(&self, fork: u64, address: usize) -> Option<&Version> {
-        self.lines.get(&(address - address % LINE_BYTES))?.iter().find(|version| version.forks.contains(&fork))
+        let versions = self.lines.get(&(address - address % LINE_BYTES)).filter(|_| self.needs(fork, address))?;
+        versions.iter().find(|version| version.forks.contains(&fork))
+    }
+
+    fn needs(&self, fork: u64, address: usize) -> bool {
+        self.forks.get(&fork).is_some_and(|unneeded| !unneeded.contains(&address))
     }
 
     /// `None` if what the fork's child lacks there is zeros, or has been rescued.
@@ -119,20 +125,19 @@ impl Heap {
 
     /// Those that the snapshot of one fork needs, or those of all.
     pub fn slabs(&self, fork: Option<u64>) -> BTreeSet<SlabId> {
-        let is_seen = |version: &&Version| fork.is_none_or(|fork| version.forks.contains(&fork));
-        self.lines
-            .values()
-            .flatten()
-            .filter(is_seen)
-            .filter(|it| it.bytes.is_none())
-            .map(|version| version.place.0)
-            .collect()
+        let is_seen =
+            |start, version: &Version| fork.is_none_or(|it| version.forks.contains(&it) && self.needs(it, start));
+        self.far_versions().filter(|&(start, version)| is_seen(start, version)).map(|(_, it)| it.place.0).collect()
+    }
+
+    fn far_versions(&self) -> impl Iterator<Item = (usize, &Version)> {
+        let all = self.lines.iter().flat_map(|(&start, versions)| versions.iter().map(move |version| (start, version)));
+        all.filter(|(_, version)| version.bytes.is_none())
     }
 
     /// The lines of all snapshots that have not been rescued.
     pub fn far_lines(&self) -> Vec<(usize, Place)> {
-        let all = self.lines.iter().flat_map(|(&start, versions)| versions.iter().map(move |version| (start, version)));
-        all.filter(|(_, version)| version.bytes.is_none()).map(|(start, version)| (start, version.place)).collect()
+        self.far_versions().map(|(start, version)| (start, version.place)).collect()
     }
 
     /// Takes what has been read of one of those, unless it has moved.
@@ -145,7 +150,7 @@ impl Heap {
 
     /// Tells the process that it need keep no snapshot, but for one that it is still listing.
     pub fn free_the_parent(&mut self, unborn: Option<u64>) {
-        for fork in self.forks.clone().into_iter().filter(|&fork| Some(fork) != unborn) {
+        for fork in Vec::from_iter(self.forks.keys().copied()).into_iter().filter(|&fork| Some(fork) != unborn) {
             if self.rescued.insert(fork) {
                 self.tell(Message::Released(fork));
             }
@@ -168,18 +173,35 @@ impl Heap {
     /// Nobody will read this fork's snapshot any more.
     pub fn release(&mut self, fork: u64) {
         self.forks.remove(&fork);
-        self.lines.retain(|_, versions| {
-            versions.retain(|version| {
-                !version.forks.is_empty() && self.forks.range(version.forks.clone()).next().is_some()
-            });
-            !versions.is_empty()
-        });
-        self.copies.retain(&self.slabs(None));
-        self.is_untrimmed = true;
+        self.drop_unneeded_versions();
         self.synced.remove(&fork);
         if !self.rescued.remove(&fork) {
             self.tell(Message::Released(fork));
         }
+    }
+
+    /// Nobody will read these lines of the fork's snapshot any more. Some may have been given up before.
+    pub fn give_up(&mut self, fork: u64, lines: impl Iterator<Item = Range<usize>>) {
+        let Some(unneeded) = self.forks.get_mut(&fork) else { return };
+        let new = Vec::from_iter(lines.flat_map(|lines| Vec::from_iter(unneeded.gaps(&lines))));
+        if new.is_empty() {
+            return;
+        }
+        unneeded.extend(new.iter().cloned());
+        self.drop_unneeded_versions();
+        for lines in new {
+            self.tell(Message::Unneeded(fork, lines));
+        }
+    }
+
+    fn drop_unneeded_versions(&mut self) {
+        self.lines.retain(|start, versions| {
+            let is_needed = |forks| self.forks.range(forks).any(|(_, unneeded)| !unneeded.contains(start));
+            versions.retain(|version| !version.forks.is_empty() && is_needed(version.forks.clone()));
+            !versions.is_empty()
+        });
+        self.copies.retain(&self.slabs(None));
+        self.is_untrimmed = true;
     }
 
     pub fn tell(&mut self, message: Message) {

@@ -47,6 +47,8 @@ pub(crate) struct Memory {
     premature: RangeSet<usize>,
     /// A page that is missing there reads as zeros.
     discarded: RangeSet<usize>,
+    /// It has adopted these, and its own heap on the lenders lacks them yet. A sync may have relied on the snapshot's.
+    pub unsaved: RangeSet<usize>,
     /// The parts of the window that have been let go last.
     last_let_go: Vec<Range<usize>>,
     last_read: Range<usize>,
@@ -74,6 +76,15 @@ impl Memory {
         }
     }
 
+    /// The lines of the snapshot that it still depends on.
+    pub fn needed_lines(&self) -> impl Iterator<Item = Range<usize>> {
+        let served = self.inherited.iter().chain(self.windowed.iter()).flat_map(|range| self.discarded.gaps(range));
+        let whole_lines = |it: Range<usize>| {
+            it.start - it.start % LINE_BYTES..it.end.saturating_add(LINE_BYTES - 1) / LINE_BYTES * LINE_BYTES
+        };
+        served.chain(self.unsaved.iter().cloned()).map(whole_lines).filter(|lines| !lines.is_empty())
+    }
+
     pub fn watch(&self, userfault: &Userfault) -> Result<(), Ending> {
         let inherited = self.inherited.iter().map(|range| (range, false));
         let mut ranges = inherited.chain(self.windowed.iter().map(|range| (range, true)));
@@ -86,6 +97,7 @@ impl Memory {
 
     /// Stops serving `lines`, so that another userfaultfd can have them. False if the kernel refuses that for a part.
     pub fn let_go(&mut self, lines: &Range<usize>, userfault: &Userfault) -> bool {
+        self.unsaved.insert(lines.clone());
         self.last_let_go = self.windowed.overlapping(lines).map(|part| overlap(part, lines)).collect();
         [&mut self.inherited, &mut self.windowed].into_iter().all(|served| {
             let parts: Vec<_> = served.overlapping(lines).map(|part| overlap(part, lines)).collect();

@@ -50,6 +50,8 @@ use self::userfault::Userfault;
 /// The time between looks at what brings no event: while something is about to end, and while there are descendants.
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_millis(250);
+/// To narrow snapshots takes a look at all their lines. So it is followed by a pause of this many times as long.
+const PAUSE_FACTOR: u32 = 20;
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
 
@@ -70,6 +72,8 @@ struct Guardian {
     /// How many heaps are being trimmed, and the heaps whose processes wait for that.
     trims: usize,
     lacking_room: Vec<Shared<Heap>>,
+    /// Snapshots are not narrowed again before this.
+    narrowing_due: Instant,
     next_number: u64,
     buffer: Vec<u8>,
     /// Since when Farside has been seen to end the job.
@@ -202,6 +206,7 @@ pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: Borr
         syncs,
         trims,
         lacking_room,
+        narrowing_due: Instant::now(),
         next_number,
         buffer: vec![0; forks::MAX_REPORT_BYTES],
         ending_since,
@@ -281,6 +286,11 @@ impl Guardian {
         let unconnected = self.descendants.iter().filter(|(_, one)| one.socket.is_none()).map(|(&number, _)| number);
         let unconnected = Vec::from_iter(unconnected);
         unconnected.iter().for_each(|&number| self.remove_if_gone(number));
+        let began = Instant::now();
+        if began >= self.narrowing_due {
+            self.narrow_snapshots();
+            self.narrowing_due = began + PAUSE_FACTOR * began.elapsed();
+        }
         self.follow_ending();
         self.note_end_of_rescues();
         let is_unsettled = self.tend_heaps() || !unconnected.is_empty();

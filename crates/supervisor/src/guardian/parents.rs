@@ -87,6 +87,7 @@ impl Guardian {
     pub(crate) fn make_room(&mut self) -> Result<(), Ending> {
         Vec::from_iter(self.heaps.keys().copied()).into_iter().try_for_each(|heap| self.hear_parent(heap))?;
         self.hear_descendants()?;
+        self.narrow_snapshots();
         self.tend_heaps();
         if self.trims == 0 {
             self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().tell(Message::Done));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 
-use farside_abi::FAR_BASE;
+use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_shelter::Kept;
 use rangemap::RangeSet;
 use rustix::fs::FallocateFlags;
@@ -18,6 +18,8 @@ pub(crate) struct Snapshot {
     /// The fork's own child has said how its memory is mapped.
     pub is_described: bool,
     pub window: Option<Kept>,
+    /// One of its descendants has gone, or has given up some of it, since it was last [narrowed](Self::narrow_to).
+    pub may_narrow: bool,
     /// The addresses whose bytes are in the window, and the same in the order in which they came.
     present: RangeSet<usize>,
     arrivals: VecDeque<Range<usize>>,
@@ -28,12 +30,18 @@ impl Snapshot {
     pub fn new(heap: Rc<RefCell<Heap>>, fork: u64) -> Self {
         let (is_described, window, present, arrivals, present_bytes) = Default::default();
         heap.borrow_mut().add(fork, Vec::new());
-        Self { heap, fork, is_described, window, present, arrivals, present_bytes }
+        Self { heap, fork, is_described, window, may_narrow: false, present, arrivals, present_bytes }
     }
 
     /// Its heap, and which of that one's forks it is.
     pub fn origin(&self) -> (Rc<RefCell<Heap>>, u64) {
         (Rc::clone(&self.heap), self.fork)
+    }
+
+    /// Gives up all but the `needed` lines, so that the parent need not keep their old bytes.
+    pub fn narrow_to(&mut self, needed: &RangeSet<usize>) {
+        self.may_narrow = false;
+        self.heap.borrow_mut().give_up(self.fork, needed.gaps(&FAR_RANGE));
     }
 
     pub fn has(&self, range: &Range<usize>) -> bool {

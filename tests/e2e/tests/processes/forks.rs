@@ -67,6 +67,8 @@ as_on_local_memory! {
     child_resizes_a_mapping_with_no_descriptor_to_spare 256
     fork_under_filters_that_kill 256
     child_empties_pages_by_bare_advice 256
+    worker_needs_no_old_bytes_of_what_it_has_overwritten 352
+    workers_child_keeps_what_the_worker_has_overwritten 352
     children_move_a_page_by_a_bare_call 256
 }
 

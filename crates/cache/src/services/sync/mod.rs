@@ -94,6 +94,19 @@ impl Saver {
         })
     }
 
+    /// Says whether the lenders have all of the adopted line at `start`. If so, it drops what syncs had copied of that.
+    pub fn settle_adopted_line(&self, start: usize) -> bool {
+        let line = self.lines.line(LineId::of(start).expect("inherited lines are far"));
+        let is_saved = matches!(line.state(), State::Absent | State::Staged | State::Clean | State::CleanPages)
+            && line.is_at_rest()
+            && line.parked_at.is_none();
+        drop(line);
+        if is_saved {
+            self.local_copy.lock().forget(start..start + LINE_BYTES);
+        }
+        is_saved
+    }
+
     /// Calls `send`, and waits until all has two copies. It begins again if a copy of local memory is lost meanwhile.
     fn save(&self, send: impl Fn(u64) -> Result<(), Refused>) -> Result<(), SyncError> {
         let mut waited = Duration::ZERO;

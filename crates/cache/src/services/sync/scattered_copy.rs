@@ -2,6 +2,7 @@
 //! that it has inherited. That may lie anywhere, so its pieces are packed into slabs as they come. Nothing reads the copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use farside_abi::LINE_BYTES;
@@ -50,6 +51,21 @@ impl<Key: Ord + Copy> ScatteredCopy<Key> {
         self.reserved = self.reserved.iter().map(|&slab| successor(slab).unwrap_or(slab)).collect();
     }
 
+    /// Drops the pieces with these keys.
+    pub fn forget(&mut self, keys: Range<Key>) {
+        self.free.extend(self.pieces.extract_if(keys, |_, _| true).map(|(_, (place, _))| place));
+        self.release_empty_slabs();
+    }
+
+    fn release_empty_slabs(&mut self) {
+        let is_empty = |slab: &Slab| places_in(*slab).all(|place| self.free.contains(&place));
+        let empty: Vec<_> = self.reserved.extract_if(.., is_empty).collect();
+        if !empty.is_empty() {
+            empty.iter().copied().flat_map(places_in).for_each(|place| _ = self.free.remove(&place));
+            self.store.release(&empty);
+        }
+    }
+
     /// Finds a place for each of the `sources`, and forgets all other pieces.
     pub fn arrange<Source>(
         &mut self,
@@ -66,12 +82,7 @@ impl<Key: Ord + Copy> ScatteredCopy<Key> {
         for &key in sources.keys() {
             self.pieces.entry(key).or_insert_with(|| (self.free.pop_first().expect("there is room for all"), None));
         }
-        let is_empty = |slab: &Slab| places_in(*slab).all(|place| self.free.contains(&place));
-        let empty: Vec<_> = self.reserved.extract_if(.., is_empty).collect();
-        if !empty.is_empty() {
-            empty.iter().copied().flat_map(places_in).for_each(|place| _ = self.free.remove(&place));
-            self.store.release(&empty);
-        }
+        self.release_empty_slabs();
         let pieces = sources.into_iter().zip(self.pieces.values_mut());
         Ok(pieces.map(|(source, (place, fingerprint))| Piece { source, place: *place, fingerprint }))
     }

@@ -1,0 +1,38 @@
+# A snapshot gives up the lines that its children no longer need
+
+## The problem
+
+Two scenarios of [the outside check](attack-on-python-rust-and-the-faster-paths.md#the-outside-check-of-the-promises) ended with status 78: four processes, which rewrite a heap of 170 or 250 MiB, had filled their cluster.
+We played their requests without faults, on lenders twice as large, and read the job's size after each. The smaller job rose to 1,234 MiB, where four whole heaps are 680.
+
+A line that a worker had overwritten could be on the lenders three times: in the worker's own heap, in the copy that its last sync had made, and as the parent's old bytes. Nobody could read the last two.
+The parent kept a snapshot whole or not at all, and a sync's copy stayed until the next sync.
+
+## The design
+
+- A worker tells the guardian of each adopted line once it has seen that whole on the lenders, and drops its sync's copy of it.
+- The guardian knows what each descendant has adopted, discarded or unmapped. It tells the parent of the lines that none of a snapshot's descendants needs any more.
+- To the parent that is a release of the snapshot, for those lines. So it frees their old bytes, or never copies them.
+
+| Option | Verdict |
+|---|---|
+| Give a line up at its adoption | Less code. But what a sync had saved would be only in local memory until the line's eviction |
+| Let the guardian rescue a synced child's snapshot too | The job would never end, and that would undo the sync likewise |
+| Reserve the old bytes at each `fork` | Every `fork` before an `exec` would need room for the whole heap |
+| Keep the parent's new bytes local when there is no room for the old | It breaks only the budget, and would end the status 78 for good. But buffered stores and sectors write straight to the lenders. Not built |
+
+## Results
+
+The largest size in 130 requests, counting one copy. One run each, on a crowded machine; the clusters of the scenarios hold 896 and 1,024 MiB beside their room for repair.
+
+| Requests | Before | After |
+|---|---|---|
+| `family`, seed 91723 | 956 MiB | 778 |
+| `faults-overlap-family`, seed 91723 | 1,234 | 874 |
+
+The two parts were not measured apart. The test is `worker_needs_no_old_bytes…`, which ended with 78 before.
+
+## What is left
+
+A cluster that really lacks the room still [ends a job whose child has synced](../tests/bugs/README.md). A worker's lines that are dirty or not adopted still count more than once; the budget bounds those.
+A shelf of old bytes goes back only with its last line, so the room that is freed serves that parent first.
