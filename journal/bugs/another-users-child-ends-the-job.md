@@ -93,6 +93,7 @@ The gatekeeper lets the call proceed at once in a process with several threads, 
 | A small child never has those powers | Its own userfaultfd would go to an asynchronous poll at every fork, for which each exit waits |
 
 - **Tests:** two more cases of `…gets_no_userfaultfd_of_the_jobs`, and `no_timer_makes_a_change_of_user_fail…`.
-- **The price:** a program without the runtime that really becomes another user can get `EINTR` from that one call, if a handler without `SA_RESTART` runs just then. That was so only for static ones, but for all their calls.
+- **The price:** a program without the runtime that really becomes another user can get `EINTR` from that one call, if a handler without `SA_RESTART` runs just then. If it has several threads, glibc then aborts it. That was so only for static ones, but for all their calls.
+  Under a timer of 1 ms, 6 of 300 such calls failed in a dynamic program under `--children local`, and none before. We chose that loud fault over the silent one.
   It has no cure: the filter cannot tell a static program from an executable without PIE that has the runtime.
-- **What is left:** the number in the call is all that the filter sees. So it misses a bare call that names the job's own number inside another user namespace; and i386's calls. SECURITY.md says so.
+- **What is left:** the number in the call is all that the filter sees. So it misses a bare call that names the job's own number inside another user namespace; and i386's calls. Nor is a bare call watched in a child that has started a thread. SECURITY.md says so.

@@ -4,6 +4,7 @@
 //! are cut off together with the job never keep it running beside the rerun.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 
 use farside_wire::{Member, Secret};
 
@@ -32,26 +33,32 @@ pub fn choose(members: &[Member]) -> Vec<Witness> {
 /// Names another of a witness's lenders wherever the named one is no longer among the `members`.
 pub fn follow(members: &[Member], witnesses: &mut [Witness]) {
     for index in 0..witnesses.len() {
-        let lenders = Vec::from_iter(lenders_of(&witnesses[index], members, witnesses).map(|it| Some(it.id)));
+        let own = members.iter().filter(|lender| of(lender, witnesses) == Some(&witnesses[index]));
+        let lenders = Vec::from_iter(own.map(|lender| Some(lender.id)));
         if !lenders.is_empty() && !lenders.contains(&witnesses[index].lender) {
             witnesses[index].lender = lenders[0];
         }
     }
 }
 
-fn lenders_of<'a>(witness: &'a Witness, members: &'a [Member], all: &'a [Witness]) -> impl Iterator<Item = &'a Member> {
-    members.iter().filter(move |lender| of(lender, all) == Some(witness))
-}
-
 /// Tells the witnesses that the job has [unseen processes](JobRecord::has_unseen_processes), and says whether a quorum has heard it.
 ///
-/// A witness counts only if all its `members` have, as the job cannot know which of them the entry in etcd names.
-pub fn tell_of_unseen_processes(job: &JobRecord, members: &[Member], secret: &Secret) -> bool {
-    let lenders = Vec::from_iter(members.iter().filter(|lender| of(lender, &job.witnesses).is_some()));
-    let tell = |it: &Member| farside_lender::exchange_unseen(it, secret, job.id, true, QUERY_TIMEOUT).map(|_| it.id);
-    let told = BTreeSet::from_iter(cluster::ask_all(lenders.iter().copied(), tell).into_iter().flatten());
-    let has_heard = |witness| lenders_of(witness, members, &job.witnesses).all(|it| told.contains(&it.id));
-    are_enough(lenders.into_iter().filter(|it| of(it, &job.witnesses).is_some_and(has_heard)), &job.witnesses)
+/// It calls all the `known` lenders. The entry in etcd may name any that is `listed`, so one that is silent keeps its witness from counting.
+pub fn tell_of_unseen_processes(job: &JobRecord, known: &[Member], listed: &[Member], secret: &Secret) -> bool {
+    let lenders = Vec::from_iter(known.iter().filter(|lender| of(lender, &job.witnesses).is_some()));
+    let tell = |it: &Member| farside_lender::exchange_unseen(it, secret, job.id, true, QUERY_TIMEOUT);
+    let (mut told, mut doubtful) = (Vec::new(), Vec::new());
+    for (&lender, answer) in lenders.iter().zip(cluster::ask_all(lenders.iter().copied(), tell)) {
+        match answer.map_err(|error| error.kind()) {
+            Ok(_) => told.push(lender),
+            Err(ErrorKind::TimedOut | ErrorKind::WouldBlock) if listed.iter().any(|it| it.id == lender.id) => {
+                doubtful.push(of(lender, &job.witnesses));
+            }
+            Err(_) => {}
+        }
+    }
+    told.retain(|lender| !doubtful.contains(&of(lender, &job.witnesses)));
+    are_enough(told, &job.witnesses)
 }
 
 /// Whether the job may have [told](tell_of_unseen_processes) its witnesses so, in place of etcd.

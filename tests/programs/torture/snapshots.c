@@ -287,13 +287,6 @@ static void overwrite_beside_children(int first_syncs) {
     for (int status; wait(&status) > 0;) CHECK(status == 0);
 }
 
-static size_t resident_bytes(void) {
-    size_t pages;
-    FILE *sizes = fopen("/proc/self/statm", "r");
-    CHECK(fscanf(sizes, "%*u %zu", &pages) == 1 && !fclose(sizes));
-    return pages * PAGE;
-}
-
 // They have room for the parent's table and the worker's, but not for the old bytes too. It still reads the block that it has left alone.
 CASE(worker_needs_no_old_bytes_of_what_it_has_overwritten) {
     uint8_t *data = filled(2 * LARGE, 0), *last = filled(8 * MIB, 1);
@@ -303,8 +296,6 @@ CASE(worker_needs_no_old_bytes_of_what_it_has_overwritten) {
     if (!worker) {
         CHECK(!farside_sync());
         fill(data, 2 * LARGE, 2);
-        // Only a job has that variable. Its sync would copy what has yet to be adopted.
-        while (getenv("MARK") && resident_bytes() > LARGE) usleep(10000);
         CHECK(!farside_sync() && write(ready[1], "", 1) == 1 && !close(go[1]) && !read(go[0], &(char){0}, 1));
         pid_t child = fork();
         if (child) await(child);

@@ -5,10 +5,11 @@
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::ops::Range;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use farside_abi::{FAR_BASE, LINE_BYTES, PAGE_BYTES};
-use farside_cache::{Adoption, AllocError};
+use farside_cache::{Adoption, AllocError, SyncError};
 use farside_gate::{Call, Verdict};
 use farside_shelter::PerProcess;
 use libc::{PROT_READ, PROT_WRITE};
@@ -29,6 +30,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// The pause is this many times as long as the count.
 const PAUSE_FACTOR: u32 = 20;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(5);
+/// How long a sync that lacks room goes on trying. What this worker and the others adopt meanwhile frees old bytes.
+const ROOM_TIME: Duration = Duration::from_secs(10);
 /// Each run of adopted lines takes two of the 65,530 mappings that Linux allows by default.
 const MAX_RUNS: usize = 4096;
 const READ_WRITE: c_int = PROT_READ | PROT_WRITE;
@@ -47,6 +50,8 @@ struct State {
     unfit: RangeSet<usize>,
     /// How many syncs are under way.
     syncs: usize,
+    /// Has the thread that adopts make a pass at once. It then drops what it was sent.
+    requests: mpsc::Sender<mpsc::Sender<()>>,
 }
 
 fn state() -> Option<&'static Mutex<State>> {
@@ -71,15 +76,23 @@ pub(crate) fn keep_local(pages: &Range<usize>) -> Result<(), c_int> {
 pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
     let (adoption, (adopted, unsaved, unfit)) =
         (Adoption::new(job.cache.space, &job.cache.protection), Default::default());
-    let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unsaved, unfit, syncs: 0 }));
-    let (mut least_bytes, mut due) = (0, Instant::now());
+    let (requests, requested) = mpsc::channel();
+    let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unsaved, unfit, syncs: 0, requests }));
+    let (mut least_bytes, mut due, mut refused_until) = (0, Instant::now(), Instant::now());
     let watch = move || {
         loop {
-            std::thread::sleep(TICK);
+            let request = requested.recv_timeout(TICK).ok();
+            if request.is_none() && Instant::now() < refused_until {
+                state.lock().report_saved_lines();
+                continue;
+            }
             let bytes = job.cache.usage().other_bytes;
             least_bytes = bytes.min(least_bytes);
-            if bytes >= least_bytes + LINE_BYTES || Instant::now() >= due {
-                (least_bytes, due) = (bytes, Instant::now() + adopt_surplus(state));
+            if request.is_some() || bytes >= least_bytes + LINE_BYTES || Instant::now() >= due {
+                match adopt_surplus(state) {
+                    Ok(pause) => (least_bytes, due) = (bytes, Instant::now() + pause),
+                    Err(_) => refused_until = Instant::now() + PAUSE_AFTER_REFUSAL,
+                }
             }
         }
     };
@@ -87,29 +100,41 @@ pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
 }
 
 /// Returns the pause that is to follow.
-fn adopt_surplus(state: &Mutex<State>) -> Duration {
+fn adopt_surplus(state: &Mutex<State>) -> Result<Duration, AllocError> {
     loop {
         let (start, mut state) = (Instant::now(), state.lock());
         state.report_saved_lines();
         let surplus = state.surplus();
         if surplus.is_empty() || !job::wake_for_adoption(state.job, fork::is_served()) {
-            return SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()).min(PAUSE_AFTER_REFUSAL);
+            return Ok(SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()).min(PAUSE_AFTER_REFUSAL));
         }
-        if state.adopt(surplus).is_err() {
-            drop(state);
-            std::thread::sleep(PAUSE_AFTER_REFUSAL);
-        }
+        state.adopt(surplus)?;
     }
 }
 
 /// Runs a sync, which is given the inherited addresses that the cache does not serve. No line is adopted meanwhile.
-pub(crate) fn during_sync<T>(inherited: Range<usize>, sync: impl FnOnce(Vec<Range<usize>>) -> T) -> T {
+pub(crate) fn during_sync(
+    inherited: Range<usize>,
+    sync: impl Fn(Vec<Range<usize>>) -> Result<(), SyncError>,
+) -> Result<(), SyncError> {
     let Some(state) = state() else { return sync(vec![inherited]) };
-    state.lock().syncs += 1;
-    let unserved = state.lock().adopted.gaps(&inherited).collect();
-    let result = sync(unserved);
-    state.lock().syncs -= 1;
-    result
+    let mut refused_since = None;
+    loop {
+        // What the sync copied of the surplus would take room beside the snapshot, and then a third time to be adopted.
+        let (request, done) = mpsc::channel();
+        let _ = state.lock().requests.send(request);
+        let _ = done.recv();
+
+        state.lock().syncs += 1;
+        let unserved = state.lock().adopted.gaps(&inherited).collect();
+        let result = sync(unserved);
+        state.lock().syncs -= 1;
+        let may_get_room = matches!(result, Err(SyncError::Refused(_))) && fork::is_served();
+        if !may_get_room || refused_since.get_or_insert_with(Instant::now).elapsed() >= ROOM_TIME {
+            return result;
+        }
+        std::thread::sleep(SHORTEST_PAUSE);
+    }
 }
 
 /// The inherited pages that a call makes writable, if it maps them anew, or if they were only reserved at the fork.

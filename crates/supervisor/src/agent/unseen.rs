@@ -71,8 +71,10 @@ impl Recorder {
 
     fn put_on_record(&self) {
         self.listing.edit(|record| record.has_unseen_processes = true);
-        let tell_witnesses =
-            || witnesses::tell_of_unseen_processes(&self.listing.record(), &self.audience.listed(), &self.secret);
+        let tell_witnesses = || {
+            let (known, listed) = (self.audience.members(), self.audience.listed());
+            witnesses::tell_of_unseen_processes(&self.listing.record(), &known, &listed, &self.secret)
+        };
         while !self.is_in_etcd() && !tell_witnesses() {}
         self.job_state.unseen.confirm();
     }
