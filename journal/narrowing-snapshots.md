@@ -13,6 +13,7 @@ The parent kept a snapshot whole or not at all, and a sync's copy stayed until t
 - A worker tells the guardian of each adopted line once it has seen that whole on the lenders, and drops its sync's copy of it.
 - The guardian knows what each descendant has adopted, discarded or unmapped. It tells the parent of the lines that none of a snapshot's descendants needs any more.
 - To the parent that is a release of the snapshot, for those lines. So it frees their old bytes, or never copies them.
+- A worker adopts its surplus before it syncs. Otherwise the sync copied it, and a full cluster had no room left to adopt it, which alone frees the old bytes. A sync that lacks room tries again for 10 s.
 
 | Option | Verdict |
 |---|---|
@@ -30,9 +31,24 @@ The largest size in 130 requests, counting one copy. One run each, on a crowded 
 | `family`, seed 91723 | 956 MiB | 778 |
 | `faults-overlap-family`, seed 91723 | 1,234 | 874 |
 
-The two parts were not measured apart. The test is `worker_needs_no_old_bytes…`, which ended with 78 before.
+That was before a sync adopted first. The parts were not measured apart. The test is `worker_needs_no_old_bytes…`, which ended with 78 before.
+
+The scenarios themselves, with the checker unchanged. Their requests depend on the timing, and quiet cores get further:
+
+| Build | Cores | `faults-overlap-family` | `family` |
+|---|---|---|---|
+| Without adopting first | Crowded | Held | Held, as the build before this change also seemed to |
+| The same | Quiet | Held, 203 answers | No status 78, but **a sync failed with `ENOMEM`** |
+| All of it | Quiet | Held, 282 answers | No status 78, but **two syncs failed so,** and the cluster was full |
 
 ## What is left
+
+`family` has four processes with a heap of 250 MiB, and room for 874 in all. We replayed its last run on larger lenders. At the second of those syncs the job took 1,034 MiB, for about 790 of distinct data by our count.
+So an exact design would fit with a tenth to spare, and the load could ask for 1,000. We know these parts of the excess:
+
+- A line that goes to the shared cache counts as changed, since sectors are written without an event. So a scan under a random plan kept 56 MiB of old bytes that were not old. Without them the first of the two syncs would have fitted.
+- An inherited block that a worker frees stays in its snapshot.
+- A sync copies the mapped pages that a worker shares with its parent.
 
 A cluster that really lacks the room still [ends a job whose child has synced](../tests/bugs/README.md). A worker's lines that are dirty or not adopted still count more than once; the budget bounds those.
 A shelf of old bytes goes back only with its last line, so the room that is freed serves that parent first.
