@@ -842,3 +842,8 @@ Seed 6's run and seed 10's tuning overran it in that campaign too. All three wer
 None of these had failed. `unseen_data.rs` and the end-to-end tests' `Status` now learn from `are_risks_known` what they learned from a `null`, and demand the same.
 The former also demands that the sums are numbers, and not 0. `the_status_has_null_for_its_sums…` is now `the_status_says_that_it_does_not_know_its_sums…`.
 The unit test `the_calls_that_repeat_setuid_in_every_thread_are_found` went with the search that it tested.
+
+## A job that outlived all its witnesses
+
+`the_next_step_knows_the_lenders_that_have_come…` hung once on crowded cores. It replaces both lenders by ones on other hosts while the jobs are cut off from etcd. So they have no witness left, and stand still after ten seconds, as they must.
+The test passed only by finishing sooner. Its new lenders now have the old ones' host names, and still other addresses; its steps, times and demands are the same. With a pause of 15 s added for one run, it passed.

@@ -216,7 +216,8 @@ fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from
     let (mut child, mut ledger) = (script(&cluster, &options), Ledger::filled(&cluster, &options));
     proxy.set_cut(true);
     for old in 0..2 {
-        cluster.add_lender();
+        // On other hosts they would be no witnesses, and the jobs would stand still after ten seconds.
+        cluster.add_lender_on(&format!("host{old}"), "384MiB");
         std::thread::sleep(Duration::from_secs(2));
         assert_eq!(cluster.stop(old), 0);
     }
