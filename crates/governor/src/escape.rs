@@ -44,6 +44,9 @@ const LEARNING_SHARE: f64 = RENEWED_HOPE / 2.0;
 /// What checking each address adds to a nest's own work. See journal/page-faults-first.md.
 const CHECKS_SHARE: f64 = 1.0 / 3.0;
 
+/// Four of the sampler's periods. It is under half the first price, so what is carried cannot by itself move a nest.
+const MAX_CARRIED: Duration = Duration::from_millis(40);
+
 /// How a nest runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
@@ -81,6 +84,27 @@ pub struct Report {
     pub iterations: u32,
     /// Those of all nests, such as the ones that it calls.
     pub all_iterations: u32,
+}
+
+/// One thread's sampled time in the runtime and in looking ahead, as far as its reports have had no room for that.
+///
+/// A sample is ten times as long as a report, and a thread that sleeps in its waits seems to have run less than it has. The nest's
+/// own work would then come out below zero, and that would count as a crawl without any wait (journal/samples-that-looked-like-a-crawl.md).
+#[derive(Default)]
+pub struct CarriedSamples([Duration; 2]);
+
+impl CarriedSamples {
+    /// Cuts the sampled parts of a report down to its running time, and keeps the rest for the next reports.
+    pub fn fit(&mut self, mut report: Report) -> Report {
+        let mut room = report.running;
+        for (sampled, carried) in [&mut report.in_runtime, &mut report.looking_ahead].into_iter().zip(&mut self.0) {
+            let total = *sampled + *carried;
+            *sampled = total.min(room);
+            *carried = (total - *sampled).min(MAX_CARRIED);
+            room -= *sampled;
+        }
+        report
+    }
 }
 
 /// Reports, summed over threads.
@@ -344,6 +368,25 @@ mod tests {
     }
 
     #[test]
+    fn a_plan_that_looks_ahead_and_sleeps_in_long_waits_is_never_left() {
+        let (mut escape, mut carried) = (Escape::new(&Way::ALL), CarriedSamples::default());
+        let [running, waited] = [100, 1900].map(Duration::from_micros);
+        for number in 1..1000 {
+            escape.report(&carried.fit(Report {
+                now: number * (running + waited),
+                running,
+                looking_ahead: Duration::from_millis(if number % 10 == 0 { 5 } else { 0 }),
+                waited,
+                waits: 1,
+                iterations: 2000,
+                all_iterations: 2000,
+                ..Report::default()
+            }));
+            assert_eq!(escape.way(), Way::Planned, "after {number} reports");
+        }
+    }
+
+    #[test]
     fn a_sweep_by_page_faults_is_not_taken_for_a_crawl() {
         let mut escape = Escape::new(&[Way::Paged, Way::General]);
         assert_eq!(run(&mut escape, 100, [HEALTHY, GENERAL, (5, 130, 8000)])[1], 0.0);
@@ -398,6 +441,7 @@ mod tests {
     fn a_plan_is_left_for_page_faults_if_its_buffers_labour_over_each_iteration() {
         let way_after_a_second = |iterations| {
             let (mut escape, running) = (Escape::new(&Way::ALL), Duration::from_millis(1));
+            let mut carried = CarriedSamples::default();
             for number in 1..1000 {
                 // The sampler finds the thread in the runtime nine times in ten.
                 let in_runtime = if number % 10 == 0 { 9 * running } else { Duration::ZERO };
@@ -410,7 +454,7 @@ mod tests {
                     ..Report::default()
                 };
                 if escape.way() == Way::Planned {
-                    escape.report(&report);
+                    escape.report(&carried.fit(report));
                 }
             }
             escape.way()

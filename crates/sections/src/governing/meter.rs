@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use farside_abi::UNTIMED_ALLOWANCE;
-use farside_governor::escape::{Report, Way};
+use farside_governor::escape::{CarriedSamples, Report, Way};
 use farside_sampler::Cost;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -138,6 +138,7 @@ pub(crate) struct Meter {
     pub iterations: usize,
     /// This is its first report in this way. It is not handed in, as it mostly shows the cost of the change.
     is_first: bool,
+    carried: CarriedSamples,
 }
 
 impl Meter {
@@ -145,7 +146,8 @@ impl Meter {
         let (now, way) = (job.now(), governed.way());
         let began = Totals::read(now);
         // Iterations in a new way may each take a round trip, so the allowance starts small.
-        Self { job, governed, way, allowance: 1, polled_at: now, began, iterations: 0, is_first: true }
+        let carried = CarriedSamples::default();
+        Self { job, governed, way, allowance: 1, polled_at: now, began, iterations: 0, is_first: true, carried }
     }
 
     /// Whether the governor has moved the nest since its way was adopted.
@@ -178,7 +180,7 @@ impl Meter {
     /// Reports, and starts on the next report.
     pub fn report(&mut self) {
         let ended = Totals::read(self.polled_at);
-        let report = ended.report_since(self.began, self.iterations);
+        let report = self.carried.fit(ended.report_since(self.began, self.iterations));
         // A report that has taken long, and not in Farside, shows that the thread was busy with another phase.
         let has_run_others = report.all_iterations.saturating_sub(report.iterations) as usize > MAX_ALLOWANCE;
         let has_run_long = report.running > TURN + report.in_runtime + report.looking_ahead && report.iterations > 1;
