@@ -309,16 +309,6 @@ impl Evictor {
         self.evict_pages(id, false, |line| agreed(line).then_some(PageSet::ALL))
     }
 
-    /// Evicts a line that a loop has passed, and marks it in the same step. Until then, whoever else retires it waits too.
-    pub(crate) fn retire(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) {
-        self.evict_pages(id, false, |line| {
-            agreed(line).then(|| {
-                line.was_retired = true;
-                PageSet::ALL
-            })
-        });
-    }
-
     /// The same for the runs of a split line that the caller chooses.
     fn evict_pages(
         &'static self,

@@ -119,10 +119,9 @@ impl Pager {
         if state == State::Staged && line.end_prefetch(Counter::PrefetchWasted) {
             line.requeue(None);
         }
-        if !matches!(state, State::Clean | State::Dirty) || line.was_retired {
+        if !matches!(state, State::Clean | State::Dirty) || std::mem::replace(&mut line.was_retired, true) {
             return;
         }
-        line.was_retired = std::env::var_os("FS_LATE").is_none();
         drop(line);
         if state == State::Dirty && self.config.pacing && self.evictor.is_window_full() {
             let _stall = self.counters.stall();
@@ -135,7 +134,7 @@ impl Pager {
                 }
             }
         }
-        self.evictor.retire(id, |line| line.state() == state && is_idle(line));
+        self.evictor.evict(id, |line| line.state() == state && is_idle(line));
     }
 
     /// Makes an object pinned: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When

@@ -85,8 +85,6 @@ struct Space {
     gaps: Gaps,
     /// By object id.
     holdings: HashMap<u32, Holding>,
-    /// By their width, the placements that all objects with a narrow stripe share.
-    gathered: HashMap<usize, Placement>,
     places: Places,
     free_ids: Vec<u32>,
     /// Each label once, where an object can point to it for ever.
@@ -95,17 +93,13 @@ struct Space {
 
 impl Space {
     fn new(gaps: Gaps) -> Self {
-        let (holdings, gathered, places, free_ids, sites) = Default::default();
-        Self { gaps, holdings, gathered, places, free_ids, sites }
+        let (holdings, places, free_ids, sites) = Default::default();
+        Self { gaps, holdings, places, free_ids, sites }
     }
 
     fn holding(&mut self, object: Object) -> &mut Holding {
         self.holdings.get_mut(&object.id()).expect("the object has been destroyed")
     }
-}
-
-fn switch(name: &str) -> usize {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 fn lines_of(object: Object) -> Range<usize> {
@@ -419,29 +413,22 @@ impl AddressSpace {
         }
         let reserved = object.committed_bytes() / LINE_BYTES + space.places.vacancies_of(object.id()) + borrowed;
         let spare = space.places.vacancies_of_all(|_| true);
-        let holding = space.holdings.get_mut(&object.id()).unwrap();
-        let width = holding.stripe_width;
-        let placement = if width != 0 && switch("FS_SHARE") > 0 {
-            space.gathered.entry(width).or_insert_with(|| Placement::new(width))
-        } else {
-            &mut holding.placement
-        };
+        let holding = space.holding(object);
         // The job must not itself take the room that its sync will need.
         let (lines, slabs, pairs) = self.pool_room.keep_if_granted(|| {
             let stripe = Stripe {
-                pairs: self.store.stripe_width(width).max(1),
-                is_narrow: width != 0,
+                pairs: self.store.stripe_width(holding.stripe_width).max(1),
+                is_narrow: holding.stripe_width != 0,
             };
             let room = usize::try_from(self.store.room_bytes()).unwrap_or(usize::MAX) / LINE_BYTES;
             let spare_left = self.most_spare_lines().min(room / SPARE_DIVISOR).saturating_sub(spare);
             let generous = stripe.growth_lines(reserved).min(needed + spare_left).min(limit - reserved).max(needed);
             let [slab_lines, small_lines] =
                 self.store.slab_limits().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX) / LINE_BYTES);
-            let slab_lines = slab_lines * switch(if width != 0 { "FS_BIG" } else { "FS_WIDE" }).max(1);
             let count_for = |lines: usize| stripe.slab_count(lines, reserved).max(stripe.count_of(lines, slab_lines));
             let mut attempt = |lines: usize, slabs: usize| {
                 let reserve = if lines > needed { Store::reserve_spare } else { Store::reserve };
-                Ok((lines, reserve(&self.store, &slab_sizes(lines, slabs), placement)?, stripe.pairs))
+                Ok((lines, reserve(&self.store, &slab_sizes(lines, slabs), &mut holding.placement)?, stripe.pairs))
             };
             let (count, small_count) = (count_for(needed), needed.div_ceil(small_lines).min(MAX_SMALL_SLABS));
             attempt(generous, count_for(generous))

@@ -28,8 +28,6 @@ const MAX_LEFT_DIVISOR: usize = 8;
 /// The most records in one buffer. Compiled code numbers them in 16 bits, and capacities are rounded up.
 pub(super) const MAX_RECORDS: usize = 60 << 10;
 
-static COPIES: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("FS_COPY").is_some());
-
 pub(crate) struct Records {
     record_bytes: usize,
     capacity: usize,
@@ -193,7 +191,6 @@ impl Records {
             Settled::Lenders { slab, offset } => {
                 return (self.by_slab.count(slab) as usize) << KEY_SHIFT | offset as usize;
             }
-            Settled::Mapped if is_incidental && self.outbox.is_none() && *COPIES => {}
             Settled::Mapped => return record,
             Settled::Zero => {}
         }
