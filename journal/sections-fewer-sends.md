@@ -43,6 +43,8 @@ The trigger was not traced. Calm runs often have 1 to 3 s of page faults on the 
 
 Five runs at 4 GiB, with 16 threads and 60 lenders on 16 cores of a Xeon, had no such faults and no escape. So the guess is unconfirmed.
 
+**That guess was wrong:** [the cause](samples-that-looked-like-a-crawl.md) was in the governor's samples. That page also has more runs with larger slabs.
+
 Two cures would follow: a gather that only reads could copy records from a line that is mapped but not pinned; and a plan that was left within its first moments should be tried again.
 
 ## Built, and taken back
