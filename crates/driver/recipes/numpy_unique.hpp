@@ -41,7 +41,7 @@ bool declines(PyObject *object) {
     const size_t width = PyArray_TYPE(array) <= NPY_UINT ? sizeof(int) : sizeof(long);
     const farside_keys keys = {PyArray_BYTES(array), PyArray_STRIDE(array, 0), (size_t)PyArray_DIM(array, 0), width, false};
     const bool is_plain = PyArray_DESCR(array)->byteorder == '=' && !((_PyArray_LegacyDescr *)PyArray_DESCR(array))->metadata;
-    return is_plain && farside_outgrows(keys, SET_BYTES_EACH) && is_sorted_next(object);
+    return is_plain && farside_outgrows(keys, SET_BYTES_EACH, 0) && is_sorted_next(object);
 }
 
 PyObject *unique_hash(PyObject *module, PyObject *const *arguments, Py_ssize_t count, PyObject *names) {

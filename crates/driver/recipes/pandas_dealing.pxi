@@ -12,7 +12,7 @@ cdef extern from "pandas_parts.h" nogil:
         bint is_float
     bint farside_serves_all()
     size_t farside_room()
-    bint farside_outgrows(farside_keys keys, size_t bytes_each)
+    bint farside_outgrows(farside_keys keys, size_t bytes_each, size_t keys_so_far)
     size_t farside_parts()
     void farside_classify(farside_keys keys, size_t parts, uint8_t *part, intptr_t *counts)
     size_t farside_classify_by_range(const intptr_t *labels, size_t count, intptr_t step, uint8_t *part, intptr_t *counts)
@@ -20,6 +20,11 @@ cdef extern from "pandas_parts.h" nogil:
     void farside_join(const uint8_t *part, size_t count, char **cursors, size_t width, char *joined)
     void farside_number_all(const uint8_t *part, size_t count, char **labels, char **numbers, uint8_t *owners)
     void farside_relabel(intptr_t *labels, size_t count, const intptr_t *numbers)
+
+
+cdef bint is_profiled():
+    """A profiling run has no room, and must see the rebuilt loops."""
+    return farside_room() == 0 and not farside_serves_all()
 
 
 cdef farside_keys keys_of(ndarray values):

@@ -24,8 +24,7 @@ cdef list split_by_range(dict whole):
         intptr_t groups = len(whole["counts"]), step
     values = whole["values"]
     is_plain = values.dtype.kind in "iuf" and values.itemsize in (1, 4, 8) and len(values) == count and len(whole["out"]) == groups
-    # A profiling run has no room either.
-    if needed <= room or groups < 2 or not is_plain or room == 0 and not farside_serves_all():
+    if needed <= room or groups < 2 or not is_plain or is_profiled():
         return [whole]
     parts = min(farside_parts(), 2 * needed // max(room, <size_t>1) + 1)
     step = (groups + parts - 1) // parts

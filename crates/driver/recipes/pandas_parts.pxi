@@ -14,9 +14,7 @@ cdef enum:
 
 
 cdef bint suits_wheel(values):
-    """A profiling run must see the rebuilt loops."""
-    is_profiled = farside_room() == 0 and not farside_serves_all()
-    return type(values) is np.ndarray and values.dtype.kind in "iuf" and values.dtype.isnative and values.ndim == 1 and not is_profiled
+    return type(values) is np.ndarray and values.dtype.kind in "iuf" and values.dtype.isnative and values.ndim == 1 and not is_profiled()
 
 
 cdef bint is_called_by(str module, str function):
@@ -25,12 +23,12 @@ cdef bint is_called_by(str module, str function):
     return frame != NULL and (<object>frame).f_code.co_name == function and (<object>frame).f_globals.get("__name__") == module
 
 
-cdef bint must_split(ndarray values, bint is_part):
+cdef bint must_split(ndarray values, bint is_part, size_t keys_so_far=0):
     cdef farside_keys keys = keys_of(values)
     if keys.width not in (4, 8) or is_part and farside_serves_all():
         return False
     with nogil:
-        return farside_outgrows(keys, TABLE_BYTES_EACH)
+        return farside_outgrows(keys, TABLE_BYTES_EACH, keys_so_far)
 
 
 cdef tuple split(ndarray values):
@@ -134,7 +132,7 @@ cdef object counts_by_wheel(values, dropna):
     if not suits_wheel(values):
         return None
     cdef farside_keys keys = keys_of(values)
-    if keys.width not in (4, 8) or keys.count * TABLE_BYTES_EACH <= farside_room() or not farside_outgrows(keys, SPARSE_TABLE_BYTES_EACH):
+    if keys.width not in (4, 8) or keys.count * TABLE_BYTES_EACH <= farside_room() or not farside_outgrows(keys, SPARSE_TABLE_BYTES_EACH, 0):
         return wheel.value_count(values, dropna)
     kind = getattr(wheel, values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable")
     try:

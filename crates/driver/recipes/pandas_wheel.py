@@ -45,6 +45,36 @@ OFFERS = {
     },
 }
 
+# Every use of a merge's `Factorizer` goes to its stand-in, if it has one.
+FACTORIZER = """
+    cdef object stand_in
+
+    def __getattribute__(self, name):
+        return object.__getattribute__(self, name) if self.stand_in is None else getattr(self.stand_in, name)
+
+    def __cinit__(self, size_hint: int, uses_mask: bool = False):
+        self.stand_in = merge_keys_for(self, size_hint, uses_mask)
+"""
+
+# For each kind of `take`: the bytes that it reads at random.
+TAKEN_BYTES = {
+    "1d": "values.shape[0] * abs(values.strides[0])",
+    "2d_axis0": "max(values.shape[0] * abs(values.strides[0]), values.shape[1] * abs(values.strides[1]))",
+    "2d_axis1": "values.shape[1] * abs(values.strides[1])",
+}
+OFFER_TAKE = """
+    {{{{if c_type_in != "object" and c_type_out != "object"}}}}
+    if indexer is not None and len(indexer) and farside_faults_serve({table_bytes}, <intptr_t *>&indexer[0], indexer.strides[0], len(indexer)):
+        return wheel.take_{kind}_{{{{name}}}}_{{{{dest}}}}({arguments})
+    {{{{endif}}}}
+"""
+DECLARE_FAULTS_SERVE = """
+from libc.stdint cimport intptr_t
+
+cdef extern from "room.h":
+    bint farside_faults_serve(size_t table_bytes, const intptr_t *rows, Py_ssize_t stride, size_t count)
+"""
+
 
 def hand_over(function: re.Match[str]) -> str:
     """Keeps a function's signature and documentation, and replaces its body."""
@@ -59,7 +89,16 @@ assert count == 8
 load_wheel = LOAD_WHEEL.format(rebuilt=f"_.*|{MOVES}|{REDUCTIONS}")
 groupby.write_text("\n".join([text, dealing, Path("pandas_groups.pxi").read_text(), load_wheel]))
 with (LIBS / "algos.pyx").open("a") as algos:
-    algos.write(load_wheel)
+    algos.write(DECLARE_FAULTS_SERVE + load_wheel)
+
+takes = LIBS / "algos_take_helper.pxi.in"
+text = takes.read_text()
+arguments = "values, indexer, out, fill_value" + ", allow_fill" * ("allow_fill" in text)
+for kind, table_bytes in TAKEN_BYTES.items():
+    offer = OFFER_TAKE.format(kind=kind, table_bytes=table_bytes, arguments=arguments)
+    text, count = re.subn(rf"(?s)def take_{kind}_.*?\):\n", r"\g<0>" + offer, text)
+    assert count == 1, kind
+takes.write_text(text)
 
 for kind, offers in OFFERS.items():
     template, indent = LIBS / f"hashtable_{kind}_helper.pxi.in", "\n" + " " * (4 if kind == "func" else 8)
@@ -69,5 +108,9 @@ for kind, offers in OFFERS.items():
         text, count = re.subn(f"(?s){head}", r"\g<0>" + indent + indent.join(steps), text)
         assert count == 1, head
     template.write_text(text)
-with (LIBS / "hashtable.pyx").open("a") as hashtable:
-    hashtable.write("\n".join([dealing, Path("pandas_parts.pxi").read_text(), LOAD_WHEEL.format(rebuilt=".*")]))
+
+hashtable = LIBS / "hashtable.pyx"
+text, count = re.subn(r"(?s)(cdef class Factorizer:.*?)\n    def __cinit__.*?:\n", r"\1" + FACTORIZER, hashtable.read_text())
+assert count == 1
+ours = [Path(name).read_text() for name in ("pandas_parts.pxi", "pandas_merges.pxi")]
+hashtable.write_text("\n".join([text, dealing, *ours, LOAD_WHEEL.format(rebuilt=".*")]))

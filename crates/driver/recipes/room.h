@@ -47,7 +47,8 @@ static inline uint64_t farside_hash(farside_keys keys, size_t at, uint64_t seed)
     return (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
 }
 
-enum { FARSIDE_BLOCK = 1024, FARSIDE_SAMPLED_BLOCKS = 256, FARSIDE_MARK_BITS = 20 };
+/* Each sampled block costs a fault, and breaks up a line that the sweep would have had whole. So the blocks are few and long. */
+enum { FARSIDE_BLOCK = 8192, FARSIDE_SAMPLED_BLOCKS = 32, FARSIDE_MARK_BITS = 20 };
 
 /* About how many distinct keys there are in the blocks that begin `step` apart, unless those are over `enough`. Of many keys, it counts only
  * those with some bits of their hash clear. */
@@ -67,14 +68,32 @@ static inline size_t farside_count_distinct(farside_keys keys, size_t step, size
     return distinct;
 }
 
-/* Whether a table with so many bytes for each distinct key would outgrow the room. To know takes a sweep, so a sample comes first:
- * new keys never come faster than they did between its two halves. */
-static inline int farside_outgrows(farside_keys keys, size_t bytes_each) {
-    const size_t most = farside_room() / bytes_each, step = keys.count / FARSIDE_SAMPLED_BLOCKS;
+/* Whether a table with so many bytes for each distinct key would outgrow the room, if all of these keys are new to it. To know takes
+ * a sweep, so a sample comes first: new keys never come faster than they did between its two halves. */
+static inline int farside_outgrows(farside_keys keys, size_t bytes_each, size_t keys_so_far) {
+    const size_t fitting = farside_room() / bytes_each, most = fitting > keys_so_far ? fitting - keys_so_far : 0;
+    const size_t step = keys.count / FARSIDE_SAMPLED_BLOCKS;
     if (keys.count <= most) return 0;
     if (step > FARSIDE_BLOCK) {
         const double all = farside_count_distinct(keys, step, SIZE_MAX), half = farside_count_distinct(keys, 2 * step, SIZE_MAX);
         if (half > 0 && all * pow((double)step / FARSIDE_BLOCK, log2(all / half)) <= most) return 0;
     }
     return farside_count_distinct(keys, FARSIDE_BLOCK, most) > most;
+}
+
+/* From this many bytes of a table for each row that is taken, gathering the rows costs less than sweeping the table. */
+enum { FARSIDE_GATHERED_BYTES = 128 };
+
+/* Whether page faults serve a selection of `count` rows from a table: if that fits, or if the rows are many and seem to be in order. */
+static inline int farside_faults_serve(size_t table_bytes, const intptr_t *rows, ptrdiff_t stride, size_t count) {
+    const size_t room = farside_room(), step = count / FARSIDE_SAMPLED_BLOCKS;
+    if (table_bytes <= room) return 1;
+    if (room == 0 || step == 0 || table_bytes / FARSIDE_GATHERED_BYTES > count) return 0;
+    intptr_t before = -1;
+    for (size_t at = 0; at < count; at += step) {
+        const intptr_t row = *(const intptr_t *)((const char *)rows + (ptrdiff_t)at * stride);
+        if (row <= before) return 0;
+        before = row;
+    }
+    return 1;
 }

@@ -77,6 +77,10 @@ def parts(kind: str) -> None:
     table = pd.DataFrame({"one": rng.random(len(column)), "two": pd.array(rng.choice([*range(9), None], len(column)), "Int64")})
     for operation in "sum", "prod", "mean", "var", "min", "max", "first", "last":
         show(f"{operation} by ranges {kind}", getattr(table.groupby(column), operation)().astype("f8"))
+    left = pd.DataFrame({"key": column, "row": column.index})
+    for right in left[::7], left[::7].dropna().drop_duplicates("key"):
+        for how, is_sorted in ("inner", False), ("left", False), ("outer", False), ("inner", True):
+            show(f"{how} merge by parts {kind}", left.merge(right, how, on="key", sort=is_sorted))
     show(f"groups by parts {kind}", column.groupby([column, column.index % 97], sort=False).ngroup())
 
 

@@ -73,7 +73,7 @@ const RECIPES: [Recipe; 3] = [
         versions: ["3.0.6", "3.1.2"],
         modules: ["algos", "groupby", "hashtable", "join"],
         tools: ["cython", "meson==1.13.1", "ninja==1.13.2", "numpy==2.4.6", "versioneer[toml]==0.30"],
-        aids: by_name!("room.h", "pandas_parts.h", "pandas_dealing.pxi", "pandas_groups.pxi", "pandas_parts.pxi", "pandas_tables.py", "pandas_wheel.py")
+        aids: by_name!("room.h", "pandas_parts.h", "pandas_dealing.pxi", "pandas_groups.pxi", "pandas_merges.pxi", "pandas_parts.pxi", "pandas_tables.py", "pandas_wheel.py")
     ),
 ];
 
