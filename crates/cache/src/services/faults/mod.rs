@@ -7,7 +7,7 @@ mod runs;
 mod sweeps;
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
@@ -112,21 +112,16 @@ pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
                 to_wake: PageSet::default(),
             };
             let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
-            static TURNS: AtomicU64 = AtomicU64::new(0);
-            let mut turn = 0;
             loop {
                 match faults.userfault.take_fault() {
                     Some(fault) => {
                         handler.serve(fault);
                         served_at = Some(Instant::now());
-                        turn = TURNS.fetch_add(1, Relaxed) + 1;
                     }
                     None if faults.bring_line_ahead() => {}
                     // What is left of a write-back is sent only while somebody pumps.
                     None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
-                    None if served_at.is_some_and(|at| {
-                        at.elapsed() < POLL_TIME && (!sys::x(64) || TURNS.load(Relaxed) < turn + 2)
-                    }) && spinner.pause(Instant::now()) => {}
+                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
                     None => listener.sleep(),
                 }
             }
