@@ -38,13 +38,11 @@ pub(crate) struct Frame {
     pub is_bare: bool,
     /// Its memory has been a line's, so the kernel may refer to it.
     pub was_mapped: bool,
-    /// When that memory left its line. A remote copy may still be reading it, so it takes other bytes only once those are over.
-    pub left_at: Option<sys::Moment>,
 }
 
 impl Frame {
     fn at(start: usize, is_bare: bool) -> Self {
-        Self { start, is_zeroed: false, is_bare, was_mapped: false, left_at: None }
+        Self { start, is_zeroed: false, is_bare, was_mapped: false }
     }
 
     pub fn start(&self) -> usize {
@@ -331,7 +329,7 @@ impl Budget {
     /// Takes back a full frame, with its charge, for the next line to use.
     pub fn recycle(&self, frame: Frame) {
         if self.is_recycling() {
-            self.ledger.lock().pool.push(Frame { left_at: frame.left_at, ..Frame::at(frame.start, false) });
+            self.ledger.lock().pool.push(Frame::at(frame.start, false));
         } else {
             self.release(frame, LINE_BYTES);
         }
@@ -531,9 +529,6 @@ impl Attempts<'_> {
             ledger.earn_cleaning(LINE_BYTES);
         }
         drop(ledger);
-        if let Some(left_at) = pooled.as_ref().and_then(|frame| frame.left_at) {
-            left_at.await_remote_copies();
-        }
         pooled.or_else(|| {
             let frame = self.charge(LINE_BYTES).then(|| self.budget.slot(Kind::Emptied))?;
             sys::populate(&frame.range()).unwrap_or_else(|error| sys::broken("get local memory", &error));

@@ -173,7 +173,7 @@ impl Evictor {
             if let Some(taken) = take(&mut attempts) {
                 return Some(taken);
             }
-            if self.free_some(need, loose_bytes, sys::is_own_thread() && sys::x(8)) {
+            if self.free_some(need, loose_bytes) {
                 continue;
             }
             let is_writing = self.budget.bytes_in(&[Rank::Writing]) > 0;
@@ -189,7 +189,7 @@ impl Evictor {
     }
 
     /// Takes one step towards more free memory. Returns false if there is none to take but waiting.
-    pub(crate) fn free_some(&'static self, need: Need, loose_bytes: usize, may_park: bool) -> bool {
+    pub(crate) fn free_some(&'static self, need: Need, loose_bytes: usize) -> bool {
         if !self.lines.is_intercepting() {
             self.lines.start_intercepting(&self.lines.lock_layout());
             return true;
@@ -200,16 +200,13 @@ impl Evictor {
         }
         let Some(taken) = self.budget.victim(need) else { return false };
         self.budget.note_shortage();
-        let may_park = may_park && self.config.pacing;
         let is_dirty = self.is_dirty(taken.victim);
         if is_dirty && !self.config.pacing {
             self.clean_everything();
         } else if is_dirty && self.is_window_full() {
             return false;
-        } else if is_dirty && may_park && self.send_oldest_parked(|| self.budget.parking_bytes()) {
-            return true;
         }
-        self.evict_victim(taken.victim, may_park)
+        self.evict_victim(taken.victim, false)
     }
 
     /// What a cache without pacing does when it runs out of clean lines.
@@ -217,7 +214,7 @@ impl Evictor {
         for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
             if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
                 let is_dirty = |line: &LineGuard| matches!(line.state(), State::Dirty | State::DirtyPages);
-                self.evict_pages(id, None, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
+                self.evict_pages(id, false, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
             }
         }
     }
@@ -293,8 +290,8 @@ impl Evictor {
             is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)))
         };
         // The hottest pages are known to be in use, and leave only because something must.
-        let may_return = matches!(victim.part, Part::Runs(heat) if !heat.is_highest());
-        if self.evict_pages(victim.line, may_park.then_some(may_return), choose) {
+        let may_park = may_park && matches!(victim.part, Part::Runs(heat) if !heat.is_highest());
+        if self.evict_pages(victim.line, may_park, choose) {
             return true;
         }
         let mut line = self.lines.line(victim.line);
@@ -309,14 +306,14 @@ impl Evictor {
     /// Takes a line one step towards using no memory, if `agreed` once it is locked. A dirty line's write-back goes on
     /// this thread's lane.
     pub(crate) fn evict(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
-        self.evict_pages(id, None, |line| agreed(line).then_some(PageSet::ALL))
+        self.evict_pages(id, false, |line| agreed(line).then_some(PageSet::ALL))
     }
 
     /// The same for the runs of a split line that the caller chooses.
     fn evict_pages(
         &'static self,
         id: LineId,
-        parking: Option<bool>,
+        may_park: bool,
         choose: impl FnOnce(&mut LineGuard) -> Option<PageSet>,
     ) -> bool {
         let mut lane = self.lanes.own().lock();
@@ -331,7 +328,7 @@ impl Evictor {
             line.was_evicted_in_use = line.holds > 0;
         }
         if line.machine().is_writing && !was_writing {
-            if !parking.is_some_and(|may_return| self.park(&mut line, may_return)) {
+            if !(may_park && self.park(&mut line)) {
                 self.write_back(&mut lane, line);
             }
         } else if line.state() == State::Staged && line.machine().backing != Backing::Stored {

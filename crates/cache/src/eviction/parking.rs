@@ -19,33 +19,19 @@ use crate::sys;
 /// A line's entry changes only under that line's lock.
 #[derive(Default)]
 pub(super) struct Parked {
-    /// Each by how much had been evicted when it was parked. These may come back.
-    returning: BTreeMap<(usize, LineId), Entry>,
-    leaving: BTreeMap<(usize, LineId), Entry>,
+    /// By how much had been evicted when they were parked, each with whether a thread has set out to send it.
+    lines: BTreeMap<(usize, LineId), bool>,
     bytes: usize,
-}
-
-struct Entry {
-    moved_at: sys::Moment,
-    /// A thread has set out to send it.
-    is_taken: bool,
-}
-
-impl Parked {
-    fn list_of(&mut self, line: &LineGuard) -> &mut BTreeMap<(usize, LineId), Entry> {
-        if line.is_leaving_for_good { &mut self.leaving } else { &mut self.returning }
-    }
 }
 
 impl Evictor {
     /// Parks a line whose pages have just moved into its frame, if it may be. Says whether it has.
-    pub(super) fn park(&self, line: &mut LineGuard, may_return: bool) -> bool {
-        line.is_leaving_for_good = !(may_return && line.may_return_in_part());
-        if !line.may_park() || line.is_leaving_for_good && !sys::x(4) {
+    pub(super) fn park(&self, line: &mut LineGuard) -> bool {
+        if !line.may_park() {
             return false;
         }
         let (mut parked, now) = (self.parked.lock(), self.evicted_bytes.load(Relaxed));
-        parked.list_of(line).insert((now, line.id), Entry { moved_at: line.moved_at, is_taken: false });
+        parked.lines.insert((now, line.id), false);
         parked.bytes += line.pages().writing.bytes();
         line.parked_at = Some(now);
         true
@@ -64,9 +50,7 @@ impl Evictor {
     fn unlist(&self, line: &mut LineGuard, bytes: usize, is_all: bool) {
         let mut parked = self.parked.lock();
         parked.bytes -= bytes;
-        if let Some(parked_at) = line.parked_at.take_if(|_| is_all) {
-            parked.list_of(line).remove(&(parked_at, line.id));
-        }
+        line.parked_at.take_if(|_| is_all).and_then(|parked_at| parked.lines.remove(&(parked_at, line.id)));
     }
 
     /// Starts a line's write-back, if it is parked and this thread's lane has room. The caller holds no lane or line.
@@ -97,12 +81,9 @@ impl Evictor {
         let _signals = sys::SignalMask::block();
         let mut parked = self.parked.lock();
         // Each may have a page table in its slot.
-        let Parked { returning, leaving, .. } = &mut *parked;
-        let is_crowded = returning.len() + leaving.len() >= self.most_split_writes() / 2;
-        let is_due = |at: usize| is_crowded || at + term_bytes <= now;
-        let leaving = leaving.iter_mut().take_while(|((at, _), entry)| is_due(*at) || entry.moved_at.is_awaited());
-        let mut due = leaving.chain(returning.iter_mut().take_while(|((at, _), _)| is_due(*at)));
-        let oldest = due.find_map(|(&(_, id), entry)| (!std::mem::replace(&mut entry.is_taken, true)).then_some(id));
+        let is_crowded = parked.lines.len() >= self.most_split_writes() / 2;
+        let mut due = parked.lines.iter_mut().take_while(|((at, _), _)| is_crowded || at + term_bytes <= now);
+        let oldest = due.find_map(|(&(_, id), is_taken)| (!std::mem::replace(is_taken, true)).then_some(id));
         drop(parked);
         oldest.map(|id| self.send_parked(id)).is_some()
     }

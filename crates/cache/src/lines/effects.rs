@@ -161,11 +161,8 @@ impl LineGuard<'_> {
     }
 
     pub(super) fn move_out_clean(&mut self) -> bool {
-        let Some(mut frame) = self.move_out(PageSet::ALL) else { return false };
-        let left_at = sys::Moment::now();
-        frame.left_at = Some(left_at);
-        // A remote write finds no page that is protected, so only one from before that time can be under way.
-        self.protected_at.take().filter(|_| self.is_plain() && sys::x(2)).unwrap_or(left_at).await_remote_copies();
+        let Some(frame) = self.move_out(PageSet::ALL) else { return false };
+        sys::await_remote_copies();
         // SAFETY: the line is in its frame, which nobody else knows.
         let is_clean = Some(unsafe { fingerprint_of(frame.start()) }) == self.fingerprint;
         self.frame = Some(frame);

@@ -83,12 +83,8 @@ pub(crate) struct Record {
     pub frame: Option<Frame>,
     /// When its dirty pages last moved there.
     pub moved_at: sys::Moment,
-    /// Since when a clean line has been write-protected without a break, if that is known.
-    protected_at: Option<sys::Moment>,
-    /// While its dirty pages are parked: how much the job had evicted by then.
+    /// While those are parked: how much the job had evicted by then.
     pub parked_at: Option<usize>,
-    /// Those do not come back: they only wait to share a wait for remote copies.
-    pub is_leaving_for_good: bool,
     /// The ticket of its latest fetch or write-back.
     pub ticket: Ticket,
     /// How many requests of its write-back are in flight.
@@ -401,10 +397,7 @@ impl LineGuard<'_> {
                     self.take_fingerprint();
                     self.move_in(pages, heat);
                 }
-                Effect::Protect => {
-                    protect(true);
-                    self.protected_at = Some(sys::Moment::now());
-                }
+                Effect::Protect => protect(true),
                 Effect::Verify | Effect::MoveOutClean => {
                     if !(if effect == Effect::Verify { self.verify() } else { self.move_out_clean() }) {
                         self.fire(Event::Write);
@@ -438,7 +431,6 @@ impl LineGuard<'_> {
 
     fn publish(&mut self, next: Line) {
         self.fingerprint.take_if(|_| !matches!(next.state, State::Staged | State::Clean));
-        self.protected_at.take_if(|_| next.state != State::Clean);
         self.is_stuck &= matches!(next.state, State::Dirty | State::DirtyPages);
         if next.state == State::Vacant {
             (self.extents, self.ghosts) = Default::default();

@@ -246,9 +246,8 @@ impl LineGuard<'_> {
     }
 
     /// A page will not move if it was ever shared, by a fork or by the kernel's merging, until a write fault has copied it.
-    fn make_pages_our_own(&mut self, pages: PageSet) {
+    fn make_pages_our_own(&self, pages: PageSet) {
         let start = self.id.start();
-        self.protected_at = None;
         // The fault must not come to our own handlers, which need this lock. As when a line is mapped, its fingerprint catches
         // a store that slips past the protection.
         pages.runs().for_each(|run| self.lines.userfault.set_protected(&page_range(start, &run), false));

@@ -17,19 +17,19 @@ impl LineGuard<'_> {
         if self.record.pages.is_some() && self.is_plain() { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }
     }
 
-    pub(super) fn is_plain(&self) -> bool {
+    fn is_plain(&self) -> bool {
         self.wires == 0 && !self.lines.has_devices.load(SeqCst) && self.lines.restrictions.is_plain(&self.id.range())
     }
 
-    /// Whether the pages that have just moved into its frame may wait there.
+    /// Whether the pages that have just moved into its frame may wait there. If those are all of a split line's, the kernel
+    /// may join them, and [a part must not move](super::moves) then.
     pub fn may_park(&self) -> bool {
-        !self.is_hinted && self.waiters == 0 && self.is_plain() && !self.lines.expects_references()
+        let is_safe = self.state() == State::WritingLine || self.pages().writing != PageSet::ALL;
+        is_safe && !self.is_hinted && self.waiters == 0 && self.may_move_back()
     }
 
-    /// Whether some of those may come back. If they are all of a split line's, the kernel may join them, and
-    /// [a part must not move](super::moves) then.
-    pub fn may_return_in_part(&self) -> bool {
-        self.state() == State::WritingLine || self.pages().writing != PageSet::ALL
+    fn may_move_back(&self) -> bool {
+        self.is_plain() && !self.lines.expects_references()
     }
 
     /// Maps the parked ones of these `pages` again, with this `heat`. A whole line comes back whole.
@@ -37,7 +37,7 @@ impl LineGuard<'_> {
         let parked = self.pages().writing;
         let is_all = self.state() == State::WritingLine || parked.without(&pages).is_empty();
         let event = if is_all { Event::Unpark } else { Event::UnparkPages };
-        if self.is_leaving_for_good || !self.is_plain() || self.lines.expects_references() {
+        if !self.may_move_back() {
             return false;
         }
         if self.state() == State::WritingLine {

@@ -174,7 +174,7 @@ impl Janitor {
 
     /// Evicts until the charge fits again, after the rest of the process has grown.
     fn shrink(&self) {
-        while self.budget.charged_bytes() > self.budget.capacity_bytes() && self.evictor.free_some(Need::Demand, 0, false) {}
+        while self.budget.charged_bytes() > self.budget.capacity_bytes() && self.evictor.free_some(Need::Demand, 0) {}
     }
 
     fn tend_lanes(&mut self) {

@@ -36,7 +36,7 @@ pub(crate) use memory::{
 pub(crate) use memory::{
     collapse, lock, protect, renew_frame, replace_with_zeros, reset_placement, set_inherited, split_pieces, unlock,
 };
-pub(crate) use remote_copies::{Moment, await_remote_copies, x};
+pub(crate) use remote_copies::{Moment, await_remote_copies};
 pub(crate) use size::{ProcessSize, StatusFile, socket_bytes};
 pub use userfault::{Bell, Fault, FaultListener, Userfault};
 

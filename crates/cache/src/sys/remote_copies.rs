@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 /// Such a copy does not pin the page, but holds the process's `mmap_lock` for reading until it has finished. Asking for
 /// the program break takes that lock for writing, and changes nothing.
 pub(crate) fn await_remote_copies() {
-    if x(1) { return; }
     let number = WAITS_BEGUN.fetch_add(1, SeqCst) + 1;
     // SAFETY: the kernel answers an address of zero with the present break.
     unsafe { libc::syscall(libc::SYS_brk, 0_usize) };
@@ -15,7 +14,7 @@ pub(crate) fn await_remote_copies() {
 }
 
 /// A time, on a clock that counts the calls of [`await_remote_copies`]. One call serves for all that has moved before it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Moment(u64);
 
 static WAITS_BEGUN: AtomicU64 = AtomicU64::new(0);
@@ -27,20 +26,10 @@ impl Moment {
         Self(WAITS_BEGUN.load(SeqCst))
     }
 
-    /// Whether every remote copy that had found its page by then is known to be over.
-    pub fn is_awaited(self) -> bool {
-        WAITS_ENDED.load(SeqCst) > self.0
-    }
-
-    /// Returns once that is so.
+    /// Returns when every remote copy that had found its page by then is over.
     pub fn await_remote_copies(self) {
-        if !self.is_awaited() {
+        if WAITS_ENDED.load(SeqCst) <= self.0 {
             await_remote_copies();
         }
     }
-}
-
-pub(crate) fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("PGX").ok().and_then(|it| it.parse().ok()).unwrap_or(0));
-    *X & bit != 0
 }
