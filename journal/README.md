@@ -18,7 +18,7 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | To learn about | Read |
 |---|---|
 | building and tuning a program | `driver-*`, `profile-*`, `plan-*`, `pass-*`, [fast-paths](fast-paths.md), [tuned-frames-on-fibers](tuned-frames-on-fibers.md), and [study-toolchain](study-toolchain.md) |
-| what runs inside a job | [governor](governor.md), [escape-from-a-crawl](escape-from-a-crawl.md), [samples-that-looked-like-a-crawl](samples-that-looked-like-a-crawl.md), [plan-from-misses](plan-from-misses.md), [page-faults-first](page-faults-first.md), [buffers-of-an-ended-loop](buffers-of-an-ended-loop.md), [rules-of-the-planner](rules-of-the-planner.md), [threads-beside-an-exit](threads-beside-an-exit.md), [mends-since-0.3.0](mends-since-0.3.0.md), [study-new-programs](study-new-programs.md), [warning-of-a-slow-job](warning-of-a-slow-job.md), [general-tier](general-tier.md), [cost-of-the-general-tier](cost-of-the-general-tier.md), [where-twenty-programs-lose](where-twenty-programs-lose.md), [cheaper-twins-and-sectors](cheaper-twins-and-sectors.md), [strands](strands.md), [pruning-twins](pruning-twins.md), [sections-prefetch-distance](sections-prefetch-distance.md), [sorts](sorts.md), [stable-sort-depth-first](stable-sort-depth-first.md), [qsort-fetches-ahead](qsort-fetches-ahead.md), [keys-behind-pointers](keys-behind-pointers.md), [cliffs](cliffs.md), [growth](growth.md), [lost-slices](lost-slices.md), [paging-by-the-run](paging-by-the-run.md), [paging-fewer-round-trips](paging-fewer-round-trips.md), [paging-side-by-side](paging-side-by-side.md), [paging-sweeps-and-tables](paging-sweeps-and-tables.md), [paging-where-a-fault-waits](paging-where-a-fault-waits.md), [study-everyday-operations](study-everyday-operations.md), [one-owner-for-memory](one-owner-for-memory.md), `runtime-*`, `heap-*`, `cache-*`, `sections-*`, `system-calls-*`, [exits-from-rewritten-code](exits-from-rewritten-code.md), [attack-on-the-process](attack-on-the-process.md) |
+| what runs inside a job | [governor](governor.md), [escape-from-a-crawl](escape-from-a-crawl.md), [samples-that-looked-like-a-crawl](samples-that-looked-like-a-crawl.md), [plan-from-misses](plan-from-misses.md), [page-faults-first](page-faults-first.md), [buffers-of-an-ended-loop](buffers-of-an-ended-loop.md), [rules-of-the-planner](rules-of-the-planner.md), [threads-beside-an-exit](threads-beside-an-exit.md), [mends-since-0.3.0](mends-since-0.3.0.md), [study-new-programs](study-new-programs.md), [warning-of-a-slow-job](warning-of-a-slow-job.md), [general-tier](general-tier.md), [cost-of-the-general-tier](cost-of-the-general-tier.md), [where-twenty-programs-lose](where-twenty-programs-lose.md), [cheaper-twins-and-sectors](cheaper-twins-and-sectors.md), [strands](strands.md), [pruning-twins](pruning-twins.md), [sections-prefetch-distance](sections-prefetch-distance.md), [sorts](sorts.md), [stable-sort-depth-first](stable-sort-depth-first.md), [qsort-fetches-ahead](qsort-fetches-ahead.md), [keys-behind-pointers](keys-behind-pointers.md), [cliffs](cliffs.md), [growth](growth.md), [lost-slices](lost-slices.md), [paging-by-the-run](paging-by-the-run.md), [paging-fewer-round-trips](paging-fewer-round-trips.md), [paging-side-by-side](paging-side-by-side.md), [paging-sweeps-and-tables](paging-sweeps-and-tables.md), [paging-where-a-fault-waits](paging-where-a-fault-waits.md), [paging-with-sixteen-threads](paging-with-sixteen-threads.md), [study-everyday-operations](study-everyday-operations.md), [one-owner-for-memory](one-owner-for-memory.md), `runtime-*`, `heap-*`, `cache-*`, `sections-*`, `system-calls-*`, [exits-from-rewritten-code](exits-from-rewritten-code.md), [attack-on-the-process](attack-on-the-process.md) |
 | the studies from which the present design follows | `study-*`; [marks](marks.md) has the aims, and the latest figure for each |
 | the network and the cluster | [reads-among-many-lenders](reads-among-many-lenders.md), [sections-two-batches-ahead](sections-two-batches-ahead.md), [sections-fewer-sends](sections-fewer-sends.md), [store-hot-means-saturated](store-hot-means-saturated.md), [store-gathered-objects-stay](store-gathered-objects-stay.md), `store-*`, `lender-*`, `transport-*`, `cluster-*` |
 | how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [promise-verdicts](promise-verdicts.md), [promise-runs](promise-runs.md), [attack-on-the-cluster](attack-on-the-cluster.md), [attack-on-sorts-budgets-and-witnesses](attack-on-sorts-budgets-and-witnesses.md), [attack-on-python-rust-and-the-faster-paths](attack-on-python-rust-and-the-faster-paths.md), [attack-on-the-mended-wrong-answers](attack-on-the-mended-wrong-answers.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |

@@ -579,6 +579,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [Some full clusters never regained their room for repair](bugs/room-for-repair-does-not-return.md) \*
 - [In rare seeds, a full cluster lost its room for repair](bugs/full-clusters-lose-their-room-for-repair.md)
 - [Beside a used-up reservation, the room for repair does not return](bugs/room-for-repair-does-not-return-beside-a-reservation.md) (open)
+- [`py-spy dump` hangs, and holds up the job](bugs/py-spy-freezes-the-job.md) (open)
 - [A job that started while a small lender was away was refused early](bugs/absent-third-lender-refuses-early.md)
 - [A small allocation was refused while a lender restarted](bugs/allocation-refused-during-a-restart.md)
 - [A silent job was unlisted once etcd had lost its data](bugs/silent-job-unlisted-after-etcd-is-wiped.md)

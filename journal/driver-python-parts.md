@@ -107,6 +107,47 @@ numpy 2.3.5 took two edits: its hash set for `unique` has another calling conven
 
 **The `argsort` for AVX-512 has now run.** On 400 arrays of seven types and five shapes, with ties, infinities and NaNs, both versions gave the wheel's indices. A profile showed the partitions on 512-bit registers.
 
+## Merges, selections and `bincount`
+
+**The problem.** Three operations whose tables fit were still over a tenth slower tuned than stock, and a merge whose table does not fit took 3 to 9 times as long as all-local, or more.
+
+| Operation | The cause | Now |
+|---|---|---|
+| A merge on numbers | It always ran the tuned loops | Its `Factorizer` has [a stand-in](../crates/driver/recipes/pandas_merges.pxi): the wheel's own while that fits. Otherwise the keys so far and the new ones are numbered together, by parts. The former come first, and so keep their numbers |
+| pandas' `take`, by which merges and filters copy rows | Likewise | The wheel's, if the column fits, or if 32 sampled rows ascend and at least one row is taken for each 128 bytes |
+| `bincount` | It swept twice for bins that take 90% of the heap's memory | One sweep up to 11/12 of that. The stock loop took 3,000 faults at 90%, and thrashed at 99%, with 23,000 and no end after 40 s |
+| Group-by with few groups | Presumably the sample: each of 256 blocks costs a fault, and splits a line | 32 blocks, eight times as long |
+
+A merge's table has state, which is why it had been left. But all that the next call needs of it is the distinct keys in their order, and those can be put before the new ones.
+A lookup could skip the renumbering, by dealing both sides with one seed. That would save about three of its seven sweeps, by a second mechanism, and was not built.
+
+Seconds at 2 GiB, with 8% local and 100 MiB, stock and tuned in turn. Three operations ran side by side, each on five cores that its lenders shared, on a busy machine. Every answer was right.
+
+| | All-local | Stock | Tuned | Tuned before, from the last section |
+|---|---|---|---|---|
+| Merge with a tenth as many customers | 3.6 | 5.2, 4.5, 4.7; later 10.1, 6.3 | 5.6, 4.7, 4.2; later 6.1, 5.1 | 4.8 and 6.4, for the stock 3.5 and 5.1 |
+| `bincount` | 2.8 | 7.1, 5.1, 4.6 | 5.2, 5.2, 3.8 | 6.7, for 3.7 and 4.6 |
+| Group-by, few | 1.6 | 3.5, 3.3, 3.0 | 3.3, 3.1, 2.8 | 2.6, for 2.2 to 2.6 |
+| Group-by, many | 13.3 | 14.2, 14.7 | **19.6**, 15.0 | 14.2, for 12.6 |
+| **Not tuned to:** half of the rows, by a mask | 0.8 | 2.3, 4.2 | 2.0, **4.9** | |
+| **Not tuned to:** a merge of as many customers as orders | 6.4 | Not run | 12.1, 14.5 | Stopped after 30, with pandas 3.0.6, whose all-local run takes 9.2 |
+| **Not tuned to:** a merge with repeated keys on both sides | 6.7 | Not run | 15.5, 19.0 | Likewise; 8.6 |
+
+Two whole scripts, at 2 GiB in 264 MiB: `pandas_many_to_many` took 4.0, 4.5 and 4.5 s stock, and 4.5, 4.5 and 4.4 tuned, against 2.3 all-local. `pandas_orders` took 26.9, 23.4 and 19.4 against 24.6, 22.7 and 23.2, for equal processor seconds.
+Tuned, they had taken up to 1.4 and 1.5 times as long as stock.
+
+The two bold runs came in a burst of other load. The many groups still read 4.2 GB for the stock 3.9, presumably for the sweep that counts their keys.
+
+**Exactness.** pandas' tests of merges, joins, takes, tables and algorithms ended alike stock, tuned, and tuned with every threshold at zero: 3,427 of 3.1.2, and 3,156 of 3.0.6, of which four fail with the wheel too.
+The training now merges by parts in four ways, for each of eight types.
+
+`tests/numpy/check --tuned` has now run all of its parts for numpy 2.3.5, pandas 3.0.6 and scipy 1.16.3, with the recipes as they were before this section. No outcome differed from the wheels'. Two parts thrash in 192 MiB, in Python's collector:
+
+- numpy's `_core` took 15 s and more for each test that collects, and we ended it after 1,901. In 640 MiB its 36,149 passed, with 29 GB fetched.
+- pandas' groups had all their outcomes after half an hour, and then stood in pytest's last collections.
+
+With this section's recipes, the same check passed for numpy 2.4.6 and pandas 3.1.2 in all parts but `_core`, `linalg`, `ma`, the groups and scipy's, which were not run.
+
 ## What a tuning costs
 
 Processor minutes for numpy and pandas, from a profile: building 6.1, unpacking 1.1, counting 0.4, preparing 2.8, instrumenting 1.2, profiling 0.9, rewriting 6.2, and comparing 0.5. In all it took 21.5, both before and after the changes above.
@@ -117,6 +158,6 @@ A module that the script imports is not in the hash. That can leave a stale plan
 
 ## What is left
 
-- Merges, `ufunc.at` and scipy still always run tuned code. A merge whose table fits took 4.8 s against the stock wheel's 3.5, of which 2.4 s were in looking ahead for tables that were pinned.
+- `ufunc.at`, numpy's indexing, scipy, `map`, joins on an index and merges on nullable keys still always run tuned code, even where their tables fit.
 - Groups' `count` is in a module that is not rebuilt. `median`, `skew`, `kurt` and `ohlc` could go by ranges as they are; `cumsum` and `rank` would need their rows dealt back.
 - An `argsort` of floats with NaNs, or on a processor without AVX2, still thrashes. The first needs only `std::sort` on pairs. So does any whose copy of the keys the lenders have no room for.

@@ -28,7 +28,7 @@ macro_rules! by_name {
 pub struct Recipe {
     name: &'static str,
     /// Add one only once the script's edits have been read against its source, and its own tests end as they do with its wheel when
-    /// every threshold is zero. `tests/numpy/check --tuned` runs those of the latest, on far memory.
+    /// every threshold is zero. `tests/numpy/check --tuned` runs them on far memory: the latest, or those given by `--instead`.
     versions: &'static [&'static str],
     /// The modules to build, of those that the run has loaded.
     modules: &'static [&'static str],
