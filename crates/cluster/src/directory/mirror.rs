@@ -58,15 +58,22 @@ async fn follow(
             Ok(_) => return Err(connection.give_up("the watch was cancelled".to_owned()).await),
             Err(error) => return Err(connection.give_up(root_cause(&error)).await),
         };
-        copy.send_modify(|entries| {
-            let entries = entries.get_or_insert_default();
+        copy.send_if_modified(|entries| {
+            let (entries, mut is_news) = (entries.get_or_insert_default(), false);
             // A deletion has no value, and so no signature. The client panics if it is asked for an unknown event's type.
             for pair in batch.events().iter().filter_map(Event::kv) {
+                let mut is_a_jobs_update = false;
                 match signed::open(&connection.secret, pair) {
-                    Some((key, value)) => entries.insert(key, value),
-                    None => pair.key_str().ok().and_then(|key| entries.remove(key)),
-                };
+                    Some((key, value)) => {
+                        let is_of_a_job = key.starts_with(records::JOBS) && *key >= *records::FIRST_JOB_ENTRY;
+                        is_a_jobs_update = entries.insert(key, value).is_some() && is_of_a_job;
+                    }
+                    None => drop(pair.key_str().ok().and_then(|key| entries.remove(key))),
+                }
+                // Every job's figures would wake every lender, up to once a second.
+                is_news |= !is_a_jobs_update;
             }
+            is_news
         });
     }
 }
@@ -164,7 +171,7 @@ impl JobWatch {
         }
     }
 
-    /// Waits until something changes, or for `patience`.
+    /// Waits until something changes other than the contents of a job's entry, or for `patience`.
     pub fn wait(&mut self, patience: Duration) {
         wait(&self.runtime, &mut self.mirror, patience);
     }
@@ -225,4 +232,32 @@ async fn relist(connection: Connection, jobs: Vec<(JobId, Vec<u8>)>) {
         }
     }
     sleep(RETRY_PAUSE).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::Secret;
+
+    use super::*;
+    use crate::directory::{Directory, LocalEtcd};
+
+    #[test]
+    fn a_jobs_update_is_mirrored_but_wakes_nobody() {
+        let folder = tempfile::tempdir().unwrap();
+        let etcd = LocalEtcd::start(folder.path()).unwrap();
+        let directory = Directory::new(etcd.cluster(), Secret::from_bytes(b"secret")).unwrap();
+        let mut mirror = directory.watch_jobs().mirror;
+        let mut wakes = |key: &str, value: &[u8]| {
+            mirror.mark_unchanged();
+            directory.put(key, value, None).unwrap();
+            while mirror.borrow().as_ref().and_then(|it| it.get(key)).is_none_or(|it| it != value) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            mirror.has_changed().unwrap()
+        };
+        for (key, is_entry) in [(records::job_key(JobId(1)), true), (records::cancel_key(JobId(1)), false)] {
+            assert!(wakes(&key, b"1"));
+            assert_eq!(wakes(&key, b"2"), !is_entry);
+        }
+    }
 }

@@ -17,15 +17,31 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const FREEING_TIME: Duration = Duration::from_secs(1);
 /// How long to go on trying to report an end. After that, the lenders' grace takes over.
 const REPORT_TIME: Duration = Duration::from_secs(3600);
+/// A few racks may be silent, and hold up nobody. Yet hundreds of jobs that end while etcd is slow have process ids enough.
+const MAX_THREADS: usize = 32;
 
 /// Tells the lenders of heaps that have ended. Any that does not answer is told later, even if its address refuses: a firewall may do that.
 #[derive(Clone)]
 pub struct Freer {
     secret: Secret,
     checkpoint: Checkpoint,
-    /// Each has one thread that works it off, unless it is empty.
-    backlogs: Arc<Mutex<BTreeMap<LenderId, Backlog>>>,
+    work: Arc<Mutex<Work>>,
     progress: Arc<Condvar>,
+}
+
+#[derive(Default)]
+struct Work {
+    backlogs: BTreeMap<LenderId, Backlog>,
+    /// The lenders that have a backlog and no thread, each with its first heap and the pause before the call. Those that have failed come last.
+    queue: VecDeque<(Member, JobId, Duration)>,
+    threads: usize,
+}
+
+impl Work {
+    fn is_worth_waiting_for(&self) -> bool {
+        let is_new = |it: &Arc<Ended>| it.at.elapsed() < FREEING_TIME;
+        self.backlogs.values().any(|backlog| backlog.failure.is_none() && backlog.heaps.front().is_some_and(is_new))
+    }
 }
 
 #[derive(Default)]
@@ -33,12 +49,6 @@ struct Backlog {
     heaps: VecDeque<Arc<Ended>>,
     /// If the latest call has failed: whether that was a refusal.
     failure: Option<bool>,
-}
-
-impl Backlog {
-    fn is_worth_waiting_for(&self) -> bool {
-        self.failure.is_none() && self.heaps.front().is_some_and(|it| it.at.elapsed() < FREEING_TIME)
-    }
 }
 
 /// It is dropped when every lender has heard of it.
@@ -56,11 +66,11 @@ impl Drop for Ended {
 
 impl Freer {
     pub fn new(secret: Secret, checkpoint: Checkpoint) -> Self {
-        Self { secret, checkpoint, backlogs: Arc::default(), progress: Arc::default() }
+        Self { secret, checkpoint, work: Arc::default(), progress: Arc::default() }
     }
 
-    fn backlogs(&self) -> MutexGuard<'_, BTreeMap<LenderId, Backlog>> {
-        self.backlogs.lock().unwrap_or_else(PoisonError::into_inner)
+    fn work(&self) -> MutexGuard<'_, Work> {
+        self.work.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Lenders hear of it from etcd. While that is down, they are told directly.
@@ -74,12 +84,12 @@ impl Freer {
 
     /// Whether the latest call to a lender found its address vacant, or another's.
     pub fn is_refused_by(&self, lender: LenderId) -> bool {
-        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure == Some(true))
+        self.work().backlogs.get(&lender).is_some_and(|backlog| backlog.failure == Some(true))
     }
 
     /// Whether the latest call to a lender has failed, in any way.
     pub fn has_missed(&self, lender: LenderId) -> bool {
-        self.backlogs().get(&lender).is_some_and(|backlog| backlog.failure.is_some())
+        self.work().backlogs.get(&lender).is_some_and(|backlog| backlog.failure.is_some())
     }
 
     /// It does not wait.
@@ -87,42 +97,48 @@ impl Freer {
         self.checkpoint.write(Key::Unfreed(heap), &(), &[]);
         let ended = Arc::new(Ended { heap, at: Instant::now(), checkpoint: self.checkpoint.clone() });
         for member in members {
-            let mut backlogs = self.backlogs();
-            let heaps = &mut backlogs.entry(member.id).or_default().heaps;
+            let mut work = self.work();
+            let heaps = &mut work.backlogs.entry(member.id).or_default().heaps;
             heaps.push_back(Arc::clone(&ended));
             if heaps.len() == 1 {
-                drop(backlogs);
-                let (member, freer) = (member.clone(), self.clone());
-                thread::spawn(move || freer.work_off(&member, heap));
+                work.queue.push_front((member.clone(), heap, Duration::ZERO));
+                if work.threads < MAX_THREADS {
+                    work.threads += 1;
+                    let freer = self.clone();
+                    thread::spawn(move || freer.work_off());
+                }
             }
         }
     }
 
     /// Whether room is about to come free.
     pub fn is_busy(&self) -> bool {
-        self.backlogs().values().any(Backlog::is_worth_waiting_for)
+        self.work().is_worth_waiting_for()
     }
 
     /// Waits a moment while it is.
     pub fn wait(&self) {
-        let is_busy = |backlogs: &mut BTreeMap<_, _>| backlogs.values().any(Backlog::is_worth_waiting_for);
-        drop(self.progress.wait_timeout_while(self.backlogs(), FREEING_TIME, is_busy));
+        drop(self.progress.wait_timeout_while(self.work(), FREEING_TIME, |work| work.is_worth_waiting_for()));
     }
 
-    /// `heap` is the first of the lender's backlog.
-    fn work_off(&self, member: &Member, mut heap: JobId) {
-        let mut pause = Duration::ZERO;
-        loop {
+    fn work_off(&self) {
+        let mut work = self.work();
+        while let Some((member, heap, pause)) = work.queue.pop_front() {
+            drop(work);
             thread::sleep(pause);
-            let answer = farside_lender::reclaim(member, &self.secret, heap, QUERY_TIMEOUT);
-            let mut backlogs = self.backlogs();
-            let backlog = backlogs.entry(member.id).or_default();
+            let answer = farside_lender::reclaim(&member, &self.secret, heap, QUERY_TIMEOUT);
+            work = self.work();
+            let backlog = work.backlogs.entry(member.id).or_default();
             backlog.failure = answer.as_ref().err().map(is_refusal);
             backlog.heaps.pop_front_if(|_| answer.is_ok());
             self.progress.notify_all();
-            let Some(next) = backlog.heaps.front() else { return };
-            (heap, pause) = (next.heap, if answer.is_ok() { Duration::ZERO } else { longer(pause) });
+            match backlog.heaps.front().map(|it| it.heap) {
+                Some(next) if answer.is_ok() => work.queue.push_front((member, next, Duration::ZERO)),
+                Some(next) => work.queue.push_back((member, next, longer(pause))),
+                None => {}
+            }
         }
+        work.threads -= 1;
     }
 }
 
@@ -181,6 +197,23 @@ mod tests {
         freer.wait();
         freer.free_heap(JobId(2), &members);
         assert!(!freer.is_busy());
+    }
+
+    #[test]
+    fn many_lenders_are_all_called_by_few_threads() {
+        let vacant = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        vacant.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        let address = vacant.local_addr().unwrap().as_socket().unwrap();
+        let members = Vec::from_iter((0..10 * MAX_THREADS as u64).map(|id| Member::new(LenderId(id), address, "", 0)));
+        let freer = Freer::new(Secret::from_bytes(b"secret"), Checkpoint::default());
+        freer.free_heap(JobId(1), &members);
+        while !members.iter().all(|member| freer.is_refused_by(member.id)) {
+            thread::sleep(RETRY_PAUSE);
+        }
+        // Each thread has a clone, and none ends while lenders refuse.
+        assert_eq!(Arc::strong_count(&freer.work), 1 + MAX_THREADS);
+        // They go on calling, so no other test must get that port.
+        std::mem::forget(vacant);
     }
 
     #[test]
