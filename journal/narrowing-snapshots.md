@@ -52,3 +52,14 @@ So an exact design would fit with a tenth to spare, and the load could ask for 1
 
 A cluster that really lacks the room still [ends a job whose child has synced](../tests/bugs/README.md). A worker's lines that are dirty or not adopted still count more than once; the budget bounds those.
 A shelf of old bytes goes back only with its last line, so the room that is freed serves that parent first.
+
+## What it costs
+
+A worker with 512 MiB in a budget of 128, on a crowded machine, alternately with the build of 0c93a12f. Seconds:
+
+| | Before | After |
+|---|---|---|
+| 100 syncs, each after one store | 1.37, 1.54, 1.32 | 1.37, 1.42, 1.61 |
+| Rewriting all of it, and a sync | 1.95, 2.31, 1.98 | 2.34, 2.00, 2.53 |
+
+The second may be a tenth slower, which these runs cannot tell from noise.
