@@ -98,3 +98,9 @@ The outside checker's judge crashed on a sum, and two of its waits, written as `
 | **All that the jobs are listed with, and at least 1** | Chosen. It fails every test for 0 or for falsehood, and is about what could be lost. `are_risks_known` tells it from a measurement |
 
 `same_host_bytes` counts what the answering lenders show, as it did in the release. The new `same_rack_bytes` and `survives` stay `null`.
+
+## A request that waits
+
+The agent's size included the slabs that a job was only asking for. If the job was suspended while an allocation waited, no lender ever saw those. The status then showed them at risk until the job was continued, and a rolling restart hung. The checker found it in one cluster of 33.
+The entry now lists what has been granted, and the agent tells both sizes. Requests count only once two hosts have been lost since the last clean look, as a slab that is half granted could then stand in for a hidden one.
+So that wait remains after two such losses. The test is `an_allocation_that_a_suspended_job_was_waiting_for…`.

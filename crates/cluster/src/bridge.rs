@@ -78,7 +78,9 @@ impl Bridge {
         if pass == *QUESTION {
             return caller.write_all(&answer(self.job)).await;
         } else if pass == size_question(self.job, &self.secret) {
-            return caller.write_u64_le(self.job_state.get().ok_or(io::ErrorKind::NotFound)?.reserved_bytes()).await;
+            let job_state = self.job_state.get().ok_or(io::ErrorKind::NotFound)?;
+            let sizes = [job_state.granted_bytes(), job_state.reserved_bytes()];
+            return caller.write_all(sizes.map(u64::to_le_bytes).as_flattened()).await;
         }
         let meant = (self.members)().into_iter().find(|member| bridge_pass(member.id, &self.secret) == pass);
         let address = meant.ok_or(io::ErrorKind::PermissionDenied)?.address;

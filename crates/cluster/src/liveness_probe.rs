@@ -57,11 +57,14 @@ pub fn may_machine_be_up(job: &JobRecord) -> bool {
     })
 }
 
-/// Asks a job's agent for the present size of the job's slabs, counting one copy, and those that it is asking for.
-pub fn ask_size(job: &JobRecord, secret: &Secret) -> Option<u64> {
-    let mut answer = [0; size_of::<u64>()];
-    dial(job.agent_address?, &bridge::size_question(job.id, secret)).ok()?.read_exact(&mut answer).ok()?;
-    Some(u64::from_le_bytes(answer))
+/// Asks a job's agent for the present size of the job's slabs, counting one copy: without those that it is asking for, and with them.
+pub fn ask_sizes(job: &JobRecord, secret: &Secret) -> Option<[u64; 2]> {
+    let mut answer = [[0; size_of::<u64>()]; 2];
+    dial(job.agent_address?, &bridge::size_question(job.id, secret))
+        .ok()?
+        .read_exact(answer.as_flattened_mut())
+        .ok()?;
+    Some(answer.map(u64::from_le_bytes))
 }
 
 /// For calls to one agent, again and again. It holds on to one that is left waiting, as each new one would stay in the agent's queue.

@@ -63,7 +63,12 @@ pub fn assess<'a>(
     // Each call would stay in the queue of a suspended job's agent.
     let seems_awake = |job: &&JobRecord| reports.iter().all(|(_, report)| !report.silent.contains(&job.id));
     let awake = jobs.leased.iter().chain(jobs.lapsed.iter().filter(seems_awake));
-    let missing = missing_bytes_by_job(awake.filter(is_doubted).collect(), ask_again, secret);
+    // A slab that is half granted could stand in for a hidden one. But a suspended job's request may never reach a lender.
+    let ask_size = |job: &JobRecord| {
+        let [granted_bytes, with_requests] = liveness_probe::ask_sizes(job, secret)?;
+        Some(if could_hide_a_slab { with_requests } else { granted_bytes })
+    };
+    let missing = missing_bytes_by_job(awake.filter(is_doubted).collect(), ask_again, ask_size);
 
     let is_running = |job: &JobRecord| {
         reports.iter().any(|(_, report)| report.connected.contains(&job.id) && !report.silent.contains(&job.id))
@@ -104,10 +109,10 @@ pub fn account_for_replaced_lenders(directory: &Directory, secret: &Secret) -> R
 fn missing_bytes_by_job(
     mut jobs: Vec<&JobRecord>,
     ask_lenders: impl Fn() -> Option<Vec<Report>>,
-    secret: &Secret,
+    ask_size: impl Fn(&JobRecord) -> Option<u64> + Sync,
 ) -> BTreeMap<JobId, u64> {
     let ask_agents = |jobs: &[&JobRecord]| -> BTreeMap<JobId, u64> {
-        let ask = |job: &JobRecord| Some((job.id, liveness_probe::ask_size(job, secret)?));
+        let ask = |job: &JobRecord| Some((job.id, ask_size(job)?));
         cluster::ask_all(jobs.iter().copied(), ask).into_iter().flatten().collect()
     };
     let (mut missing, mut before) = (BTreeMap::new(), ask_agents(&jobs));

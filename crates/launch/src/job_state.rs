@@ -84,6 +84,8 @@ pub struct ProcessSlot {
     pub is_starved: AtomicBool,
     /// What it has on lenders or has asked them for, counting one copy.
     pub reserved_bytes: AtomicU64,
+    /// The part of that which the lenders have granted.
+    pub granted_bytes: AtomicU64,
     /// Its measured size: what the budget bounds.
     pub local_bytes: AtomicU64,
     /// The part of that which is mapped from files, as code is.
@@ -210,6 +212,13 @@ impl SharedJobState {
         self.sum_reserved(&self.proxy, 0)
     }
 
+    /// The part of [that](Self::reserved_bytes) which the lenders have granted. The rest may be on none of them.
+    pub fn granted_bytes(&self) -> u64 {
+        let granted = |slot: &ProcessSlot| slot.granted_bytes.load(SeqCst).min(slot.reserved_bytes.load(SeqCst));
+        let living = self.slots.iter().filter(|slot| granted(slot) > 0 && slot.is_alive());
+        self.orphaned_heaps.left_bytes.load(SeqCst) + living.chain([&self.proxy]).map(granted).sum::<u64>()
+    }
+
     /// The sum of [`Self::count_reserved`]. `slot` is the caller's own, and so known to be alive.
     fn sum_reserved(&self, slot: &ProcessSlot, harmless_bytes: u64) -> u64 {
         let heaps = || {
@@ -263,6 +272,7 @@ impl ProcessSlot {
             is_seceding,
             is_starved,
             reserved_bytes,
+            granted_bytes,
             local_bytes,
             file_bytes,
             idle_measures,
@@ -276,6 +286,7 @@ impl ProcessSlot {
         let sizes = [
             share_bytes,
             reserved_bytes,
+            granted_bytes,
             local_bytes,
             file_bytes,
             inherited_bytes,

@@ -53,13 +53,13 @@ impl Listing {
                 let listed_bytes = listing.record().far_bytes;
                 thread::sleep(SHORTEST_PERIOD);
                 // Once the agent is suspended, the listed size is all that tells freed memory from lost memory.
-                while Instant::now() < due && listed_bytes == Some(job_state.reserved_bytes()) {
+                while Instant::now() < due && listed_bytes == Some(job_state.granted_bytes()) {
                     thread::sleep(SHORTEST_PERIOD);
                 }
                 let (now, step) = (scrape(), step());
                 listing.edit(|record| {
                     record.step = step;
-                    record.far_bytes = Some(job_state.reserved_bytes());
+                    record.far_bytes = Some(job_state.granted_bytes());
                     record.activity = now.as_ref().and_then(|now| activity(&before, now));
                 });
                 before = now.unwrap_or(before);

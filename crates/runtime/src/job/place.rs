@@ -181,10 +181,11 @@ pub(super) fn ask_for_members() -> Option<Vec<Member>> {
 }
 
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
-pub(super) fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
+pub(super) fn count_reserved(bytes: u64, granted_bytes: u64) -> u64 {
     let Some(Job { place: Place { job_state, slot, .. }, .. }) = JOB.get() else { return bytes };
     // As much as the job has had before is within its limit.
     let sum = job_state.count_reserved(slot, bytes, job_state.peak_reserved_bytes.load(SeqCst));
-    job_state.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
+    slot.granted_bytes.store(granted_bytes, SeqCst);
+    job_state.peak_reserved_bytes.fetch_max(if bytes == granted_bytes { sum } else { 0 }, SeqCst);
     sum
 }

@@ -22,8 +22,8 @@ pub struct Config {
     pub least_patience: Duration,
     /// The most that the slabs of all the job's heaps may add up to.
     pub limit_bytes: Option<u64>,
-    /// Is told what this heap has or asks for, and whether all of that has been granted. It returns the sum of the job's heaps.
-    pub count_reserved: fn(u64, bool) -> u64,
+    /// Is told what this heap has or asks for, and how much of that has been granted. It returns the sum of the job's heaps.
+    pub count_reserved: fn(u64, u64) -> u64,
     /// Is called every second while the job reaches too few lenders. It returns some or all that the directory has just listed, or `None`
     /// if that has not been read. It must not wait.
     pub ask_for_members: fn() -> Option<Vec<Member>>,

@@ -135,6 +135,18 @@ fn memory_that_a_job_has_freed_since_its_size_was_listed_awaits_no_repair() {
     cluster.wait_for_repair();
 }
 
+#[test]
+fn an_allocation_that_a_suspended_job_was_waiting_for_awaits_no_repair() {
+    let mut cluster = Cluster::start(2, "256MiB");
+    let mut job = listed_job(&cluster);
+    cluster.kill(0);
+    job.process.send_line("allocate 40");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    job.process.signal(Signal::STOP);
+    cluster.restart(0);
+    cluster.wait_for_repair();
+}
+
 /// Suspends a job with its agent, as a scheduler does.
 fn suspend(cluster: &Cluster, job: &Ledger) {
     cluster.agents().into_iter().chain([job.process.pid()]).for_each(|pid| signal(pid, Signal::STOP));

@@ -71,7 +71,7 @@ pub(crate) struct Coordinator {
     heap: JobId,
     is_child: bool,
     limit_bytes: Option<u64>,
-    count_reserved: fn(u64, bool) -> u64,
+    count_reserved: fn(u64, u64) -> u64,
     /// The size of all slabs.
     granted_bytes: u64,
     peers: Peers,
@@ -174,7 +174,7 @@ impl Coordinator {
 
     fn reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement, is_spare: bool) {
         let bytes: u64 = sizes.iter().sum();
-        let jobs_bytes = (self.count_reserved)(self.reserved_bytes() + bytes, false);
+        let jobs_bytes = (self.count_reserved)(self.reserved_bytes() + bytes, self.granted_bytes);
         if self.limit_bytes.is_some_and(|limit_bytes| jobs_bytes > limit_bytes) {
             return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
         }
@@ -388,7 +388,7 @@ impl Coordinator {
     /// Acts on the time and on all events so far. Returns how soon it should be called again at the latest.
     pub fn advance(&mut self) -> Duration {
         let sleep = self.do_what_is_due();
-        (self.count_reserved)(self.reserved_bytes(), self.reservations.is_empty());
+        (self.count_reserved)(self.reserved_bytes(), self.granted_bytes);
         sleep
     }
 

@@ -48,10 +48,11 @@ struct HeapCopy {
     turn: Mutex<()>,
 }
 
-fn count_reserved(bytes: u64, is_granted: bool) -> u64 {
+fn count_reserved(bytes: u64, granted_bytes: u64) -> u64 {
     let job_state = JOB_STATE.wait();
     let sum = job_state.count_reserved(&job_state.proxy, bytes, job_state.peak_reserved_bytes.load(SeqCst));
-    job_state.peak_reserved_bytes.fetch_max(if is_granted { sum } else { 0 }, SeqCst);
+    job_state.proxy.granted_bytes.store(granted_bytes, SeqCst);
+    job_state.peak_reserved_bytes.fetch_max(if bytes == granted_bytes { sum } else { 0 }, SeqCst);
     sum
 }
 
