@@ -96,3 +96,24 @@ Six other programs ran in the same turns, at 4 GiB with 4 threads, four at a tim
 `trade-marks` lost a third, and reads 10% by faults where it read 4%. `call-rating` and `seller-trust` did not build on that machine, at either commit; the cause was not kept.
 
 [The cause](buffers-of-an-ended-loop.md) proved to be the buffers of the loop before.
+
+## After the samples were carried
+
+The same cluster, by `bench/phases`, with the busiest lender killed after 6 s. Alternating runs on a quiet machine of 32 EPYC cores; every answer was right. Between the two commits, an ended loop gives up its buffers sooner,
+and [sampled time no longer looks like a crawl](samples-that-looked-like-a-crawl.md). The later one ran with a trace of the probe's debt. On another such machine, all-local took 8.5 s for `join` and 9.5 for `pagerank`.
+
+| Far seconds | 0c93a12f | c7594cd8 |
+|---|---|---|
+| `join` | 18.9, 19.0, 18.1, 17.5, 17.2, 17.3 | 18.7, 18.2, 18.8, 17.8, 17.7, 17.4, 18.1 |
+| Its sends, millions | 1.56-1.94 | **1.82-2.33** |
+| `pagerank` | 21.1, 20.4, 20.7 | 20.9, 20.2, 19.9 |
+| Its page faults | 11,300-13,800 | 5,200-5,300 |
+| `rollup` | 9.6, 9.0 | 9.5, 8.7 |
+
+**The mark of 1.5x is still missed by far.** No run of `join` was over 1.07 times its median. No wait was longer than 0.15 s.
+
+**Next:**
+
+1. `join` makes 15% more sends than before. Our guess is that the probe's buffers are now freed between two of its pieces, and its batches grow anew. That was not traced.
+2. `pagerank` still waits about 16 thread-seconds in page faults while it builds its adjacency lists, where it waited 21. With tiles from the start, the build once took 7.3-7.7 s; it now takes 7.9-8.1.
+3. By estimate, half of `join`'s sends are for [its stragglers](samples-that-looked-like-a-crawl.md#what-is-left-of-join).
