@@ -8,6 +8,9 @@ Someone who wrote none of the fixes went through it at 0c93a12f, and attacked ea
 | What | State |
 |---|---|
 | A leftover that hands over to a forked child every 4 ms was missed by both of the agent's looks for a job's last process. The job counted as ended, its rerun started at once, and the leftover published after it. No fault was needed. At 400 ms it was seen | [Mended](bugs/background-subshell-leaves-its-job.md#a-step-that-keeps-handing-over-to-a-child) |
+| `farside status` never returned to 0 beside a job that was suspended while an allocation waited. The checker's `faults-overlap-on-abc` met it on seed 801027 | [Mended](bugs/status-counts-unseen-data-as-safe.md#a-request-that-waits), unless two hosts were lost since the last clean look |
+| Since the gate judges a change of user by its argument, glibc's `setresuid` can fail with `EINTR` under a timer in any program without the runtime, and glibc then aborts if there are threads. At 0c93a12f only static programs did | Open, as [that fix's price](bugs/another-users-child-ends-the-job.md#no-instruction-is-spared) |
+| The checker's tour `replaced-jobs` failed on seed 802011, in four runs of five. With one of six lenders paused, a rerun's reservation of 420 MiB needs 472 with its margins, and 467 were left beside a job of 114 | [An open bug](bugs/reservation-waits-for-another-jobs-extra-copies.md). The tour is unchanged |
 
 ## Held
 
@@ -20,6 +23,16 @@ Someone who wrote none of the fixes went through it at 0c93a12f, and attacked ea
 | KSM | Eight ways to ask for it, in a first process and a worker, among them `process_madvise` and arguments with high bits set. No mapping was both mergeable and write-protected |
 | A vanished machine's connections | Cut in mid-traffic, all 38 ended within 165 s, with and without TLS. A job that was only stopped kept all of its own for 330 s |
 
+So did these later changes, on their branches or just after they had landed:
+
+| Change | Attack |
+|---|---|
+| [Narrowed snapshots](narrowing-snapshots.md) | Trees of up to four processes, three deep, which overwrite, discard, unmap, move and sync parts of 120 MiB, each against a model of every page. 650 forks and 1,100 syncs under 262 faults |
+| The search for a job's last process | The leftover that hands over every 4 ms, five times |
+| The status's numbers, and its count of requests | The same oracle on six more seeds |
+| pandas' merges and selections | 112 operations on up to 3 million rows: six types of key, NaNs, both zeros, reversed columns, and five kinds of join. They gave the wheel's bytes under 76 faults |
+| Two threads' scatters side by side | Four threads store their own bytes and fields in the same packed rows, and then each other's. Lenders had four threads. Four runs under 11 faults |
+
 ## Not tried
 
 - A real cgroup's limit, and etcd 3.6 or later. Neither was at hand, so both fixes rest on reading.
@@ -29,6 +42,8 @@ Someone who wrote none of the fixes went through it at 0c93a12f, and attacked ea
 
 - The first 19 forms of static leftovers proved nothing: their shell still lived, and ended the step when the gatekeeper died. Only a step that has been left behind needs the record.
 - A worker's inherited lines do become mergeable. They are not write-protected until they are adopted, and lose the advice then.
+- One run of the oracle ended by `SIGHUP`. The shell that had started it exited while the job was stopped, and a stopped `sleep` gets the same.
+- Generated programs cannot be run under faults, as their driver takes any message of a lost lender for a failure.
 
 ## The list
 

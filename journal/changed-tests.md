@@ -847,3 +847,11 @@ The unit test `the_calls_that_repeat_setuid_in_every_thread_are_found` went with
 
 `the_next_step_knows_the_lenders_that_have_come…` hung once on crowded cores. It replaces both lenders by ones on other hosts while the jobs are cut off from etcd. So they have no witness left, and stand still after ten seconds, as they must.
 The test passed only by finishing sooner. Its new lenders now have the old ones' host names, and still other addresses; its steps, times and demands are the same. With a pause of 15 s added for one run, it passed.
+
+## A second reading, at da7275b0
+
+| Test | Verdict |
+|---|---|
+| `unseen_data.rs` and the end-to-end tests' `Status`, with numbers for unknown sums | Stricter. An unknown sum still ends no wait for 0, and must now be above 0 in the output |
+| `the_calls_that_repeat_setuid…` | It went with its search. But what it guarded against is back: [glibc can abort](attack-on-the-mended-wrong-answers.md#found) in a program without the runtime |
+| `the_next_step_knows_the_lenders_that_have_come…` | Sound. Its first form demanded that a job run on without etcd and without any witness, which it must not. The new lenders still have unknown addresses, and the capacity, times and demands are the same |
