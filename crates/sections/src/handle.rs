@@ -74,6 +74,10 @@ impl AccessHandle {
         Self { slot, access, section }
     }
 
+    pub fn has_slot_of(self, other: Self) -> bool {
+        self.slot == other.slot
+    }
+
     pub fn width(self) -> usize {
         self.access.width as usize
     }

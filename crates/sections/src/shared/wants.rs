@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     cache: &'static Cache,
     counters: &'static Counters,
     handles: Vec<AccessHandle>,
+    /// The guards that have been given a view of a sector in this batch.
+    guards: Vec<AccessHandle>,
     room: Room,
     wants: Vec<Want>,
     /// This batch has had a round with many wants.
@@ -78,6 +80,7 @@ impl Shared {
             cache: job.cache,
             counters,
             handles,
+            guards: Vec::new(),
             room,
             wants,
             is_busy,
@@ -180,6 +183,18 @@ impl Shared {
         }
     }
 
+    /// Lets a guard read the rest of its sector without a call, as a loop over a key's bytes does, until the batch ends.
+    fn find_for_guard(&mut self, guard: AccessHandle, address: usize, width: usize) -> Option<usize> {
+        let found = self.find_at_once(address..address + width)?;
+        if found != self.joined.as_ptr() as usize {
+            open(guard, address, found);
+            if !self.guards.iter().any(|other| other.has_slot_of(guard)) {
+                self.guards.push(guard);
+            }
+        }
+        Some(found)
+    }
+
     /// For bytes that the slice will not wait for.
     #[inline(never)]
     fn find_at_once(&mut self, range: Range<usize>) -> Option<usize> {
@@ -259,9 +274,9 @@ impl Buffer for Shared {
             (Effect::Load | Effect::ReadModifyWrite, 0) => {
                 self.join(self.block_from(address, MAX_WIDTH).unwrap_or(address..address + SECTOR_BYTES))
             }
-            // A guard comes here too. It cannot wait for a round, and a view of its would outlive the batch.
+            // A guard comes here too. It cannot wait for a round.
             (Effect::Load | Effect::ReadModifyWrite, width) if !self.owns(handle) => {
-                self.find_at_once(address..address + width)
+                self.find_for_guard(handle, address, width)
             }
             (Effect::Load | Effect::ReadModifyWrite, width) => {
                 self.enable_quick_path(handle, width);
@@ -305,7 +320,9 @@ impl Batched for Shared {
         self.peek_context = self.cache.shared.peek_context();
         self.last = (0, 0);
         self.wants.clear();
-        self.handles.iter().for_each(|handle| handle.edit(|slot| slot.slice_view.span = 0));
+        for handle in self.handles.iter().copied().chain(self.guards.drain(..)) {
+            handle.edit(|slot| slot.slice_view.span = 0);
+        }
     }
 
     fn send(&mut self) -> bool {
