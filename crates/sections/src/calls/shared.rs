@@ -47,6 +47,13 @@ fn cache_for(address: usize) -> Option<&'static Cache> {
     cache().filter(|cache| !cache.table.is_in_split_page(address))
 }
 
+/// Compiled code calls for any line that is not mapped whole. So a loop on page faults asks this at most accesses, before the
+/// predictor, whose misses are dear.
+#[inline(always)]
+fn is_in_split_page(address: usize) -> bool {
+    Job::current().is_some_and(|job| job.cache.table.is_in_split_page(address))
+}
+
 /// Runs work on sectors that may make system calls. If it misses a sector, the loop is made to
 /// run ahead sooner.
 #[inline(never)]
@@ -72,6 +79,9 @@ pub fn slowly<T>(work: impl FnOnce() -> T) -> T {
 unsafe extern "C" fn farside_load(address: usize, bytes: usize, into: *mut u8) {
     // SAFETY: the program reads these bytes, and compiled code has room for them on its stack.
     unsafe {
+        if is_in_split_page(address) {
+            return into.copy_from_nonoverlapping(address as *const u8, bytes);
+        }
         let into = from_raw_parts_mut(into, bytes);
         let done = Job::current().map_or(0, |job| job.cache.shared.load_predicted(address, into));
         if done < bytes {
@@ -96,6 +106,9 @@ unsafe fn load_unpredicted(address: usize, into: &mut [u8]) {
 unsafe extern "C" fn farside_store(address: usize, bytes: usize, from: *const u8) {
     // SAFETY: the program writes these bytes, which are on its stack.
     unsafe {
+        if is_in_split_page(address) {
+            return from.copy_to_nonoverlapping(address as *mut u8, bytes);
+        }
         let from = from_raw_parts(from, bytes);
         let done = cache_for_locking().map_or(0, |cache| cache.shared.store_predicted(address, from));
         if done < bytes {
@@ -125,7 +138,9 @@ macro_rules! fixed_widths {
             unsafe extern "C" fn anew(address: usize, _: usize, into: *mut u8) {
                 // SAFETY: the arguments are those of the function around it.
                 unsafe {
-                    if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, $bytes))) {
+                    if is_in_split_page(address) {
+                        into.copy_from_nonoverlapping(address as *const u8, $bytes);
+                    } else if !Job::current().is_some_and(|job| job.cache.shared.try_load(address, from_raw_parts_mut(into, $bytes))) {
                         farside_load(address, $bytes, into);
                     }
                 }
@@ -143,7 +158,9 @@ macro_rules! fixed_widths {
         unsafe extern "C" fn $store(address: usize, _: usize, from: *const u8) {
             // SAFETY: the program writes these bytes, which are on its stack.
             unsafe {
-                if !cache_for_locking().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, $bytes))) {
+                if is_in_split_page(address) {
+                    from.copy_to_nonoverlapping(address as *mut u8, $bytes);
+                } else if !cache_for_locking().is_some_and(|cache| cache.shared.try_store(address, from_raw_parts(from, $bytes))) {
                     farside_store(address, $bytes, from);
                 }
             }
