@@ -2,6 +2,7 @@
 //! Nothing here waits for memory or uses the network.
 
 mod effects;
+pub mod footprint;
 pub mod fork_clock;
 pub mod history;
 pub mod holes;

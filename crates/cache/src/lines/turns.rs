@@ -7,30 +7,41 @@
 //! So a drain first joins a queue in each of its lines, and stays there until it has completed. It is sent when no drain of
 //! another lane that may overlap it is ahead. Nobody overtakes, so nobody starves. A drain joins its lines' queues in the order
 //! of their addresses, and only waits in the last that it has joined, so waits form no cycle.
+//!
+//! The spans of two threads' scatters to one table nearly always overlap. So those are compared by their [`Footprint`]s.
 
 use std::ops::Range;
 use std::ptr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_store::lanes::Lane;
 use smallvec::SmallVec;
+
+use super::footprint::Footprint;
 
 /// A drain's place in the queues.
 #[derive(Clone)]
 pub(crate) struct Turn {
     /// Among its lane's drains.
     serial: u64,
-    lane: &'static Lane,
+    pub lane: &'static Lane,
     /// The offsets in the slab outside which it writes nothing.
     span: Range<u32>,
+    footprint: Option<Arc<Footprint>>,
 }
 
 impl Turn {
-    pub fn new(lane: &'static Lane, span: Range<u32>) -> Self {
-        Self { serial: lane.drains.fetch_add(1, Relaxed), lane, span }
+    pub fn new(lane: &'static Lane, span: Range<u32>, footprint: Option<Footprint>) -> Self {
+        Self { serial: lane.drains.fetch_add(1, Relaxed), lane, span, footprint: footprint.map(Arc::new) }
     }
 
-    fn is(&self, other: &Self) -> bool {
+    /// Whether both are scatters that are known to share no byte. It takes a few nanoseconds for each of their elements.
+    pub fn is_apart_from(&self, other: &Self) -> bool {
+        self.footprint.as_ref().zip(other.footprint.as_ref()).is_some_and(|(own, others)| own.is_apart_from(others))
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
         ptr::eq(self.lane, other.lane) && self.serial == other.serial
     }
 
@@ -48,10 +59,10 @@ impl Turns {
         self.0.push(turn.clone());
     }
 
-    /// The lane of a drain that must complete before this one is sent.
-    pub fn ahead_of(&self, turn: &Turn) -> Option<&'static Lane> {
+    /// A drain that may have to complete before this one is sent, other than those that are known to be `apart` from it.
+    pub fn ahead_of(&self, turn: &Turn, apart: &[Turn]) -> Option<Turn> {
         let mut ahead = self.0.iter().take_while(|other| !other.is(turn));
-        ahead.find(|other| other.conflicts_with(turn)).map(|other| other.lane)
+        ahead.find(|other| other.conflicts_with(turn) && !apart.iter().any(|known| known.is(other))).cloned()
     }
 
     pub fn leave(&mut self, turn: &Turn) {

@@ -1,5 +1,6 @@
 //! Drains: writes that go from a private buffer straight to the lenders, while their lines are not mapped.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use farside_critical::SpinWait;
@@ -9,10 +10,19 @@ use smallvec::SmallVec;
 
 use crate::address::{LineId, narrow};
 use crate::lines::Lines;
+use crate::lines::footprint::Footprint;
 use crate::lines::turns::Turn;
 use crate::pager::Pager;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sys::SignalMask;
+
+/// After meeting another lane's drain, a thread gives so many of its scatters a footprint: some batches over tens of slabs.
+const WARY_SCATTERS: u8 = u8::MAX;
+
+thread_local! {
+    /// How many of those are left. A thread that is alone in its lines is spared the copies.
+    static WARINESS: Cell<u8> = const { Cell::new(0) };
+}
 
 impl Pager {
     /// Queues on this thread's lane a write to `lines`, which are all in `slab`, and keeps them from being mapped until it has completed.
@@ -26,12 +36,13 @@ impl Pager {
         let mut ids: SmallVec<[_; 1]> = lines.iter().map(|&address| LineId::of(address)).collect::<Option<_>>()?;
         ids.sort_unstable_by_key(|id| id.index());
         // SAFETY: the caller's.
-        let turn = Turn::new(lane, unsafe { span_of(op) });
+        let turn = unsafe { Turn::new(lane, span_of(op), footprint_of(op)) };
         lane.wait_for_room();
         'again: loop {
             // Other threads wait for a drain that has joined a queue, so no signal handler may come between.
             let signals = SignalMask::block();
-            ids.iter().for_each(|&id| self.wait_for_turn(id, &turn));
+            let mut apart = Vec::new();
+            ids.iter().for_each(|&id| self.wait_for_turn(id, &turn, &mut apart));
             let mut guard = lane.lock();
             for (begun, &id) in ids.iter().enumerate() {
                 let mut is_stale = false;
@@ -64,22 +75,28 @@ impl Pager {
         }
     }
 
-    /// Joins the line's queue of drains, and moves along those that must complete first.
-    fn wait_for_turn(&self, id: LineId, turn: &Turn) {
+    /// Joins the line's queue of drains, and moves along those that must complete first. It adds to the drains that are `apart` from it.
+    fn wait_for_turn(&self, id: LineId, turn: &Turn, apart: &mut Vec<Turn>) {
         let Some(mut line) = self.lines.line_if_ever_committed(id) else { return };
         line.turns.join(turn);
-        let mut ahead = line.turns.ahead_of(turn);
+        let mut ahead = line.turns.ahead_of(turn, apart);
         drop(line);
-        let (mut stall, mut wait) = (None, SpinWait::default());
-        while let Some(lane) = ahead {
-            if stall.is_none() {
-                stall = Some(self.counters.stall());
-                self.lanes.own().tend();
+        let (mut stall, mut wait, mut awaited) = (None, SpinWait::default(), None::<Turn>);
+        while let Some(other) = ahead {
+            WARINESS.set(WARY_SCATTERS);
+            if awaited.as_ref().is_none_or(|awaited| !awaited.is(&other)) && turn.is_apart_from(&other) {
+                apart.push(other);
             } else {
-                wait.pause();
+                if stall.is_none() {
+                    stall = Some(self.counters.stall());
+                    self.lanes.own().tend();
+                } else {
+                    wait.pause();
+                }
+                other.lane.tend();
+                awaited = Some(other);
             }
-            lane.tend();
-            ahead = self.lines.line(id).turns.ahead_of(turn);
+            ahead = self.lines.line(id).turns.ahead_of(turn, apart);
         }
     }
 
@@ -117,4 +134,15 @@ unsafe fn span_of(op: Op) -> Range<u32> {
         }
         Op::Read { .. } | Op::ReadFields { .. } | Op::Gather { .. } => 0..0,
     }
+}
+
+/// The bytes of a scatter, if this thread's drains have lately met those of others.
+///
+/// # Safety
+/// Its offsets and its mask must be valid.
+unsafe fn footprint_of(op: Op) -> Option<Footprint> {
+    let Op::Scatter { width, offsets, mask, .. } = op else { return None };
+    WARINESS.set(WARINESS.get().checked_sub(1)?);
+    // SAFETY: the caller's.
+    Some(unsafe { Footprint::new(width as usize, &*offsets, mask.map(|mask| &*mask)) })
 }
