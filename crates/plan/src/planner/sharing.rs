@@ -21,14 +21,25 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
             let picked = picked_by_callees(program, sites, function, nest);
             let shared = share_nest(plan, function, &accesses, nest, &picked);
-            if picked.is_empty() {
-                page_first_if_served(plan, function, &accesses, nest);
-            }
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
             for site in shared {
                 plan.sites[site.index()].stripe_width = GATHER_STRIPE;
+            }
+        }
+        // The pass may take a loop around several brief nests for one.
+        let loops = 0..function.outline.loops.len();
+        let outwards =
+            loops.filter(|&nest| nests.is_nest(nest)).flat_map(|nest| function.outline.loops_around(Some(nest)));
+        for around in outwards.collect::<BTreeSet<_>>() {
+            let Some(planned) = plan.functions.get(&function.id) else { break };
+            let inside: Vec<_> =
+                accesses.iter().filter(|access| function.encloses(around, access.outline.within)).collect();
+            let picked = picked_by_callees(program, sites, function, around);
+            if is_paged_first(plan, &planned.accesses, &inside, &picked) {
+                let loops = &mut plan.functions.get_mut(&function.id).expect("it was just found").loops;
+                loops.entry(function.outline.loops[around].ordinal).and_modify(|runs| runs.is_paged_first = true);
             }
         }
     }
@@ -53,32 +64,47 @@ fn set_pattern(planned: &mut Planned, access: &FarAccess, pattern: Pattern) {
     }
 }
 
-/// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a nest that has any of those
+/// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a loop that has any of those
 /// begins on page faults if the simulated pager has served all of it. But a buffer on a large array moves less than pages would.
-fn page_first_if_served(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) {
-    let Some(planned) = plan.functions.get_mut(&function.id) else { return };
-    let (mut jumping, mut is_dear) = (Vec::new(), false);
-    for access in accesses.iter().filter(|access| function.encloses(nest, access.outline.within)) {
+fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess], picked: &BTreeMap<SiteId, Picked>) -> bool {
+    let (mut jumping, mut is_dear, mut may_outgrow) = (Vec::new(), false, !picked.is_empty());
+    for &access in inside {
         let is_small = plan.sites[access.site.index()].peak_share <= LOCAL_SHARE;
-        match pattern(&planned.accesses, access) {
+        let is_in_arena = access.layout().is_none();
+        match pattern(planned, access) {
             None | Some(Pattern::Stream { .. } | Pattern::Combining { count: 1 } | Pattern::SWEEP) => continue,
+            // The pass gathers the nodes of a long list that wanders so widely.
+            Some(Pattern::Tile { range_share, .. }) if range_share > TINY_SHARE && is_in_arena => is_dear = true,
             Some(Pattern::Guard | Pattern::Tile { .. }) => {}
             Some(Pattern::Shared | Pattern::Combining { .. }) if is_small => is_dear = true,
-            Some(Pattern::Gather { .. }) if access.layout().is_none() => is_dear = true,
+            Some(Pattern::Shared) => (is_dear, may_outgrow) = (true, true),
+            Some(Pattern::Gather { .. }) if is_in_arena => is_dear = true,
             Some(_) if is_small => {}
-            Some(_) => return,
+            Some(_) => return false,
         }
         jumping.push(access);
     }
-    if let Some(runs) = planned.loops.get_mut(&function.outline.loops[nest].ordinal) {
-        runs.is_paged_first = is_dear && !mostly_wait(jumping);
+    if !may_outgrow {
+        return is_dear && !mostly_wait(jumping);
     }
+    // With sectors on a site that cannot fit, or in its callees, all the faults must be negligible beside the loop's work.
+    let touches: f64 = inside.iter().map(|access| access.touches).sum();
+    let own_faults: f64 = inside.iter().map(|access| access.profile.page_faults as f64).sum();
+    let callees_faults: f64 = picked.values().map(|picked| picked.page_faults).sum();
+    is_dear && (own_faults + callees_faults) * f64::from(NEGLIGIBLE_RATIO) <= touches
+}
+
+/// How often a nest's callees touch one site at random.
+#[derive(Default)]
+struct Picked {
+    touches: f64,
+    page_faults: f64,
 }
 
 /// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those
 /// can neither run ahead nor see the nest's buffers, but they can use the sectors that the nest's slice has fetched.
-fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: usize) -> BTreeMap<SiteId, f64> {
-    let mut picked = BTreeMap::new();
+fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: usize) -> BTreeMap<SiteId, Picked> {
+    let mut picked = BTreeMap::<_, Picked>::new();
     let inside = (0..owner.outline.calls.len()).filter(|&call| owner.encloses(nest, owner.outline.calls[call].within));
     // Each call has the share of its runs that happen during the nest.
     let mut pending: Vec<_> = inside.map(|call| (owner, call, 1.0)).collect();
@@ -92,7 +118,9 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
             for access in
                 accesses.iter().filter(|&access| matches!(access.shape, Shape::Random { .. }) && would_miss([access]))
             {
-                *picked.entry(access.site).or_default() += share * access.touches;
+                let site = picked.entry(access.site).or_default();
+                site.touches += share * access.touches;
+                site.page_faults += share * access.profile.page_faults as f64;
             }
             pending.extend((0..callee.outline.calls.len()).map(|call| (callee, call, share)));
         }
@@ -106,7 +134,7 @@ fn share_nest(
     function: &Function,
     accesses: &[FarAccess],
     nest: usize,
-    picked: &BTreeMap<SiteId, f64>,
+    picked: &BTreeMap<SiteId, Picked>,
 ) -> BTreeSet<SiteId> {
     let Some(planned) = plan.functions.get_mut(&function.id) else { return BTreeSet::new() };
     let inside: Vec<_> = accesses.iter().filter(|access| function.encloses(nest, access.outline.within)).collect();
@@ -121,7 +149,7 @@ fn share_nest(
             Some(Pattern::Tile { random, .. }) => random,
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
                 let most = access.profile.count / LONG_ITERATIONS;
-                allocations > most || picked.get(&access.site).is_some_and(|&touches| touches > most as f64)
+                allocations > most || picked.get(&access.site).is_some_and(|picked| picked.touches > most as f64)
             }
             _ => false,
         }
