@@ -115,7 +115,7 @@ fn rewrite_function(
         headers.iter().map(|&header| nests::obstacle(&loops, loops.headed_by(header)?, &advice, defines)).collect();
     lengthen_chunks(&loops, &[&headers[..], &governed].concat(), &advice, defines);
     let mut versions = twins.prepare(function, &advice, &governed);
-    text_loops.turn_on(function);
+    text_loops.turn_on();
 
     for (header, obstacle) in headers.into_iter().zip(obstacles) {
         // Rewriting one nest adds blocks around the others.
@@ -124,7 +124,9 @@ fn rewrite_function(
         let location = remarks::place(nest, &advice);
         let outcome = match obstacle.or_else(|| nests::obstacle(&loops, nest, &advice, defines)) {
             Some(obstacle) => left_alone(nest, &advice, obstacle),
-            None => rewrite_nest(&loops, nest, &advice, versions.take(nest), defines, &location.to_string()),
+            None => {
+                rewrite_nest(&loops, nest, &advice, versions.take(nest), &text_loops, defines, &location.to_string())
+            }
         };
         remarks.push(Remark {
             function: FunctionId::new(&function.name()),
@@ -196,11 +198,12 @@ fn rewrite_nest(
     nest: &Loop,
     advice: &Advice,
     general: Option<General>,
+    text_loops: &texts::Switches,
     defines: Defines,
     place: &str,
 ) -> Outcome {
     let mut layout = Layout::new(loops, nest, grouping::form(loops, nest, advice, defines), defines);
-    let mut runaheads = runahead::build(loops, nest, advice, &mut layout);
+    let mut runaheads = text_loops.for_slices(|| runahead::build(loops, nest, advice, &mut layout));
     let (barriers, exits) = (protocol::barriers(nest, &layout, defines), nest.exits());
     let may_switch = may_switch(loops, nest, &layout, defines);
     let general = general.filter(|_| may_switch);

@@ -1,4 +1,4 @@
-//! Turns `strcmp`, `strncmp` and `strlen` into loops of loads, where the plan wants one of their texts gathered.
+//! Turns `strcmp`, `strncmp` and `strlen` into loops of loads, where the plan wants one of their texts fetched ahead.
 //!
 //! No buffer can serve a call whose length is unknown, and no slice can tell its result. As plain loads, a text key is part of its row
 //! like any other field: the slice finds the row that matches, and the loop may go on to update it in its buffer.
@@ -8,6 +8,8 @@
 //!     if (left[at] != right[at] || left[at] == 0) return left[at] - right[at];
 //! return strcmp(left, right);
 //! ```
+//!
+//! A text in sectors would cost a call into the runtime for each byte. So there only the slice has the loop, and the nest keeps the call.
 //!
 //! The loop reads no byte that the C standard does not have the call read, and [`Text::of`] takes only calls whose use it fixes.
 
@@ -21,28 +23,50 @@ use farside_plan::{LoopPlan, Pattern};
 
 /// The conditions on which the loops run. They are false at first, so general versions keep the call, which copies whole sectors.
 #[must_use]
-pub struct Switches(Vec<Value>);
+pub struct Switches(Vec<Switch>);
 
-impl Switches {
-    /// Call it once the general versions have been copied.
-    pub fn turn_on(self, function: Function) {
-        self.0.into_iter().for_each(|switch| switch.set_operand(0, function.unit().int(1).constant(1)));
+struct Switch {
+    condition: Value,
+    is_only_for_slices: bool,
+}
+
+impl Switch {
+    fn set(&self, is_on: bool) {
+        self.condition.set_operand(0, self.condition.ty().constant(is_on.into()));
     }
 }
 
-/// Adds such a loop before each call that has a gathered text, and none in sectors.
-pub fn lower(function: Function, advice: &mut Advice, defines: Defines) -> Switches {
-    let is_wanted = |text: &Text| {
-        let patterns: Vec<_> = text.sides.iter().filter_map(|side| Some(advice.planned(side)?.pattern)).collect();
-        patterns.iter().any(|pattern| matches!(pattern, Pattern::Gather { .. }))
-            && !patterns.contains(&Pattern::Shared)
-            && text.call.callee().is_some_and(|callee| !defines(&callee.name()))
-    };
-    let texts: Vec<_> = function.instructions().into_iter().filter_map(Text::of).filter(is_wanted).collect();
-    Switches(texts.iter().map(|text| lower_one(text, advice)).collect())
+impl Switches {
+    /// Call it once the general versions have been copied.
+    pub fn turn_on(&self) {
+        self.0.iter().filter(|switch| !switch.is_only_for_slices).for_each(|switch| switch.set(true));
+    }
+
+    /// Writes slices, in which every loop runs.
+    pub fn for_slices<T>(&self, write: impl FnOnce() -> T) -> T {
+        let switches = || self.0.iter().filter(|switch| switch.is_only_for_slices);
+        switches().for_each(|switch| switch.set(true));
+        let slices = write();
+        switches().for_each(|switch| switch.set(false));
+        slices
+    }
 }
 
-fn lower_one(Text { call, sides, limit }: &Text, advice: &mut Advice) -> Value {
+/// Adds such a loop before each call that has a text in a gather or in sectors.
+pub fn lower(function: Function, advice: &mut Advice, defines: Defines) -> Switches {
+    let mut switches = Vec::new();
+    for text in function.instructions().into_iter().filter_map(Text::of) {
+        let patterns: Vec<_> = text.sides.iter().filter_map(|side| Some(advice.planned(side)?.pattern)).collect();
+        let is_shared = patterns.contains(&Pattern::Shared);
+        let is_gathered = patterns.iter().any(|pattern| matches!(pattern, Pattern::Gather { .. }));
+        if (is_shared || is_gathered) && text.call.callee().is_some_and(|callee| !defines(&callee.name())) {
+            switches.push(Switch { condition: lower_one(&text, advice, is_shared), is_only_for_slices: is_shared });
+        }
+    }
+    Switches(switches)
+}
+
+fn lower_one(Text { call, sides, limit }: &Text, advice: &mut Advice, is_shared: bool) -> Value {
     let (head, tail) = (advice.split_before(*call, "text"), call.block().expect("an instruction"));
     let [whole, long, end, more, body, entry] =
         ["whole", "long", "end", "more", "byte", "entry"].map(|name| head.add_after(&format!("text.{name}")));
@@ -95,7 +119,7 @@ fn lower_one(Text { call, sides, limit }: &Text, advice: &mut Advice) -> Value {
     for (side, byte) in sides.iter().zip(bytes) {
         let Some(planned) = advice.withdraw(side) else { continue };
         let count = planned.count.saturating_mul(Text::USUAL_BYTES);
-        advice.assign(byte, PlannedAccess { pattern: for_bytes(planned.pattern), count, ..planned });
+        advice.assign(byte, PlannedAccess { pattern: for_bytes(planned.pattern, is_shared), count, ..planned });
         advice.add_loop(
             body,
             planned.ordinal,
@@ -105,8 +129,11 @@ fn lower_one(Text { call, sides, limit }: &Text, advice: &mut Advice) -> Value {
     switch
 }
 
-fn for_bytes(pattern: Pattern) -> Pattern {
+fn for_bytes(pattern: Pattern, is_shared: bool) -> Pattern {
     match pattern {
+        Pattern::Guard | Pattern::Tile { .. } => pattern,
+        // The call that the nest keeps reads no buffer.
+        _ if is_shared => Pattern::Shared,
         // Each further line of a text costs the slice a round.
         Pattern::Gather { writes, line_bytes } => {
             Pattern::Gather { writes, line_bytes: line_bytes.max(SMALL_RECORD_BYTES) }
