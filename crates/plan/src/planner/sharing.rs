@@ -20,8 +20,7 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
         let nests = Nests::new(function, &accesses);
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
             let picked = picked_by_callees(program, sites, function, nest);
-            let mut shared = share_nest(plan, function, &accesses, nest, &picked);
-            shared.extend(handed_to_callees(plan, function, &accesses, nest, &picked));
+            let shared = share_nest(plan, function, &accesses, nest, &picked);
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
@@ -100,8 +99,6 @@ fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess], picked:
 struct Picked {
     touches: f64,
     page_faults: f64,
-    /// Those in functions that do too little in one call to look ahead for themselves.
-    in_brief_calls: f64,
 }
 
 /// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those
@@ -124,36 +121,11 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
                 let site = picked.entry(access.site).or_default();
                 site.touches += share * access.touches;
                 site.page_faults += share * access.profile.page_faults as f64;
-                if access.touches < LONG_ITERATIONS as f64 * entries {
-                    site.in_brief_calls += share * access.touches;
-                }
             }
             pending.extend((0..callee.outline.calls.len()).map(|call| (callee, call, share)));
         }
     }
     picked
-}
-
-/// The sites of the texts and rows that a nest gathers pointers to, and that only its callees read. Their own gathers would take a
-/// round trip in each call, but the nest's slice can fetch each call's blocks into sectors.
-fn handed_to_callees(
-    plan: &Plan,
-    function: &Function,
-    accesses: &[FarAccess],
-    nest: usize,
-    picked: &BTreeMap<SiteId, Picked>,
-) -> Vec<SiteId> {
-    let Some(planned) = plan.functions.get(&function.id) else { return Vec::new() };
-    let inside = || accesses.iter().filter(|access| function.encloses(nest, access.outline.within));
-    let is_gathered = |access: &&FarAccess| matches!(pattern(&planned.accesses, access), Some(Pattern::Gather { .. }));
-    let Some(gathers) = inside().filter(is_gathered).map(|access| access.profile.count).max() else {
-        return Vec::new();
-    };
-    let is_handed = |site: SiteId, picked: &Picked| {
-        picked.in_brief_calls > (gathers / LONG_ITERATIONS) as f64
-            && !inside().any(|access| access.is_hot() && access.site == site)
-    };
-    picked.iter().filter(|&(&site, picked)| is_handed(site, picked)).map(|(&site, _)| site).collect()
 }
 
 /// Returns the sites that the nest now shares.

@@ -252,22 +252,6 @@ fn a_wide_range_of_an_arena_begins_on_page_faults_and_so_does_the_loop_around_it
 }
 
 #[test]
-fn a_short_callee_that_alone_reads_the_texts_of_gathered_rows_uses_sectors() {
-    let mut reader = Case::new().word(Load, 1, random());
-    (reader.outline.symbol, reader.outline.calls) = ("reader".into(), Vec::new());
-    reader.function().counters = vec![COUNT / 8, COUNT];
-    reader.function().entries = COUNT / 8;
-    let mut case = Case::new().word(Load, 0, random());
-    case.outline.calls[2].callee = Some(reader.outline.id());
-    case.function().counters[4] = COUNT / 8;
-    case.profile.functions.insert(reader.outline.id(), reader.function().clone());
-
-    let plan = case.plan_with(std::slice::from_ref(&reader.outline));
-    assert!(plan.functions[&reader.outline.id()].shares);
-    assert!(plan.functions[&case.outline.id()].calls[&4].shares);
-}
-
-#[test]
 fn code_that_sweeps_for_one_caller_and_jumps_for_another_gathers() {
     let mut shared = Case::new().word(Load, 0, sweep(8));
     let rarely =

@@ -104,7 +104,7 @@ pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section>
     let logs_growth = advice.planned_in(&nest.blocks).iter().any(|(_, planned)| planned.pattern == Pattern::Growth);
     let locks = |call: Value| MutexCall::of(call) == Some(MutexCall::Lock);
     let follows = |&call: &Value| {
-        if !shares && !advice.call_shares(call) && !reads_picked_string(call, nest, advice) {
+        if !shares && !reads_picked_string(call, nest, advice) {
             return false;
         }
         let moves_block = !logs_growth && Effect::of(call, defines) == Effect::Allocator { frees: true, fills: true };
