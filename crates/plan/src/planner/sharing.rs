@@ -36,8 +36,10 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
             let Some(planned) = plan.functions.get(&function.id) else { break };
             let inside: Vec<_> =
                 accesses.iter().filter(|access| function.encloses(around, access.outline.within)).collect();
-            let picked = picked_by_callees(program, sites, function, around);
-            if is_paged_first(plan, &planned.accesses, &inside, &picked) {
+            // Callees that use sectors call the runtime for every line that faults have mapped only in part.
+            if is_paged_first(plan, &planned.accesses, &inside)
+                && picked_by_callees(program, sites, function, around).is_empty()
+            {
                 let loops = &mut plan.functions.get_mut(&function.id).expect("it was just found").loops;
                 loops.entry(function.outline.loops[around].ordinal).and_modify(|runs| runs.is_paged_first = true);
             }
@@ -66,8 +68,8 @@ fn set_pattern(planned: &mut Planned, access: &FarAccess, pattern: Pattern) {
 
 /// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a loop that has any of those
 /// begins on page faults if the simulated pager has served all of it. But a buffer on a large array moves less than pages would.
-fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess], picked: &BTreeMap<SiteId, Picked>) -> bool {
-    let (mut jumping, mut is_dear, mut may_outgrow) = (Vec::new(), false, !picked.is_empty());
+fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess]) -> bool {
+    let (mut jumping, mut is_dear, mut may_outgrow) = (Vec::new(), false, false);
     for &access in inside {
         let is_small = plan.sites[access.site.index()].peak_share <= LOCAL_SHARE;
         let is_in_arena = access.layout().is_none();
@@ -84,27 +86,14 @@ fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess], picked:
         }
         jumping.push(access);
     }
-    if !may_outgrow {
-        return is_dear && !mostly_wait(jumping);
-    }
-    // With sectors on a site that cannot fit, or in its callees, all the faults must be negligible beside the loop's work.
-    let touches: f64 = inside.iter().map(|access| access.touches).sum();
-    let own_faults: f64 = inside.iter().map(|access| access.profile.page_faults as f64).sum();
-    let callees_faults: f64 = picked.values().map(|picked| picked.page_faults).sum();
-    is_dear && (own_faults + callees_faults) * f64::from(NEGLIGIBLE_RATIO) <= touches
-}
-
-/// How often a nest's callees touch one site at random.
-#[derive(Default)]
-struct Picked {
-    touches: f64,
-    page_faults: f64,
+    // Page faults on a site that cannot fit may cost far more than sectors, so they must be negligible beside all the loop's work.
+    is_dear && if may_outgrow { !would_miss(inside.iter().copied()) } else { !mostly_wait(jumping) }
 }
 
 /// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those
 /// can neither run ahead nor see the nest's buffers, but they can use the sectors that the nest's slice has fetched.
-fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: usize) -> BTreeMap<SiteId, Picked> {
-    let mut picked = BTreeMap::<_, Picked>::new();
+fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: usize) -> BTreeMap<SiteId, f64> {
+    let mut picked = BTreeMap::new();
     let inside = (0..owner.outline.calls.len()).filter(|&call| owner.encloses(nest, owner.outline.calls[call].within));
     // Each call has the share of its runs that happen during the nest.
     let mut pending: Vec<_> = inside.map(|call| (owner, call, 1.0)).collect();
@@ -118,9 +107,7 @@ fn picked_by_callees(program: &Program, sites: &Sites, owner: &Function, nest: u
             for access in
                 accesses.iter().filter(|&access| matches!(access.shape, Shape::Random { .. }) && would_miss([access]))
             {
-                let site = picked.entry(access.site).or_default();
-                site.touches += share * access.touches;
-                site.page_faults += share * access.profile.page_faults as f64;
+                *picked.entry(access.site).or_default() += share * access.touches;
             }
             pending.extend((0..callee.outline.calls.len()).map(|call| (callee, call, share)));
         }
@@ -134,7 +121,7 @@ fn share_nest(
     function: &Function,
     accesses: &[FarAccess],
     nest: usize,
-    picked: &BTreeMap<SiteId, Picked>,
+    picked: &BTreeMap<SiteId, f64>,
 ) -> BTreeSet<SiteId> {
     let Some(planned) = plan.functions.get_mut(&function.id) else { return BTreeSet::new() };
     let inside: Vec<_> = accesses.iter().filter(|access| function.encloses(nest, access.outline.within)).collect();
@@ -149,7 +136,7 @@ fn share_nest(
             Some(Pattern::Tile { random, .. }) => random,
             Some(Pattern::Gather { .. } | Pattern::Scatter) => {
                 let most = access.profile.count / LONG_ITERATIONS;
-                allocations > most || picked.get(&access.site).is_some_and(|picked| picked.touches > most as f64)
+                allocations > most || picked.get(&access.site).is_some_and(|&touches| touches > most as f64)
             }
             _ => false,
         }
