@@ -50,8 +50,8 @@ fn far_object() -> Far {
     Far::new(*CACHE, 2 * BUDGET_BYTES / LINE_BYTES)
 }
 
-#[test]
-fn drains_that_race_leave_the_same_bytes_in_both_copies() {
+/// Has every thread do `work` on one line at the same time, in each round, and then compares the copies.
+fn race(work: fn(usize, u8)) {
     let (far, start) = (far_object(), Barrier::new(THREADS.into()));
     let line = far.range().start;
     for round in 0..ROUNDS {
@@ -60,13 +60,38 @@ fn drains_that_race_leave_the_same_bytes_in_both_copies() {
                 let start = &start;
                 scope.spawn(move || {
                     start.wait();
-                    drain(line, value);
+                    work(line, value);
                 });
             }
         });
         let first = read_from_a_copy(line);
         assert!((0..12).all(|_| read_from_a_copy(line) == first), "the copies differ after round {round}");
     }
+}
+
+#[test]
+fn drains_that_race_leave_the_same_bytes_in_both_copies() {
+    race(drain);
+}
+
+/// A thread's scatters are compared byte by byte only once it has met another's. About half of these pairs share a cell.
+#[test]
+fn sparse_scatters_that_race_leave_the_same_bytes_in_both_copies() {
+    race(|line, value| {
+        let (slab, start) = CACHE.place(line).unwrap();
+        for number in 0..6 {
+            let offsets = [(); 10].map(|()| start + fastrand::u32(..2 * CELLS) * CELL_BYTES);
+            let bytes = [value + THREADS * number; 10 * CELL_BYTES as usize];
+            let op = Op::Scatter {
+                width: CELL_BYTES,
+                offsets: &raw const offsets[..],
+                from: &raw const bytes[..],
+                mask: None,
+            };
+            // SAFETY: the operation's memory outlives the request, which writes to that line only.
+            unsafe { CACHE.pager.drain(slab, &[line], op) }.expect("nothing maps the line").wait();
+        }
+    });
 }
 
 /// Queues a write of one cell, which nobody sends yet.
