@@ -21,27 +21,14 @@ pub fn share(plan: &mut Plan, program: &Program, sites: &Sites) {
         for nest in (0..function.outline.loops.len()).filter(|&nest| nests.is_nest(nest)) {
             let picked = picked_by_callees(program, sites, function, nest);
             let shared = share_nest(plan, function, &accesses, nest, &picked);
+            if picked.is_empty() {
+                page_first_if_served(plan, function, &accesses, nest);
+            }
             if !shared.is_empty() {
                 share_callees(plan, program, sites, (function, nest), &shared);
             }
             for site in shared {
                 plan.sites[site.index()].stripe_width = GATHER_STRIPE;
-            }
-        }
-        // The pass may take a loop around several brief nests for one.
-        let loops = 0..function.outline.loops.len();
-        let outwards =
-            loops.filter(|&nest| nests.is_nest(nest)).flat_map(|nest| function.outline.loops_around(Some(nest)));
-        for around in outwards.collect::<BTreeSet<_>>() {
-            let Some(planned) = plan.functions.get(&function.id) else { break };
-            let inside: Vec<_> =
-                accesses.iter().filter(|access| function.encloses(around, access.outline.within)).collect();
-            // Callees that use sectors call the runtime for every line that faults have mapped only in part.
-            if is_paged_first(plan, &planned.accesses, &inside)
-                && picked_by_callees(program, sites, function, around).is_empty()
-            {
-                let loops = &mut plan.functions.get_mut(&function.id).expect("it was just found").loops;
-                loops.entry(function.outline.loops[around].ordinal).and_modify(|runs| runs.is_paged_first = true);
             }
         }
     }
@@ -66,28 +53,26 @@ fn set_pattern(planned: &mut Planned, access: &FarAccess, pattern: Pattern) {
     }
 }
 
-/// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a loop that has any of those
+/// Sectors, many cursors and chains of gathers through an arena cost something at every access. So a nest that has any of those
 /// begins on page faults if the simulated pager has served all of it. But a buffer on a large array moves less than pages would.
-fn is_paged_first(plan: &Plan, planned: &Planned, inside: &[&FarAccess]) -> bool {
-    let (mut jumping, mut is_dear, mut may_outgrow) = (Vec::new(), false, false);
-    for &access in inside {
+fn page_first_if_served(plan: &mut Plan, function: &Function, accesses: &[FarAccess], nest: usize) {
+    let Some(planned) = plan.functions.get_mut(&function.id) else { return };
+    let (mut jumping, mut is_dear) = (Vec::new(), false);
+    for access in accesses.iter().filter(|access| function.encloses(nest, access.outline.within)) {
         let is_small = plan.sites[access.site.index()].peak_share <= LOCAL_SHARE;
-        let is_in_arena = access.layout().is_none();
-        match pattern(planned, access) {
+        match pattern(&planned.accesses, access) {
             None | Some(Pattern::Stream { .. } | Pattern::Combining { count: 1 } | Pattern::SWEEP) => continue,
-            // The pass gathers the nodes of a long list that wanders so widely.
-            Some(Pattern::Tile { range_share, .. }) if range_share > TINY_SHARE && is_in_arena => is_dear = true,
             Some(Pattern::Guard | Pattern::Tile { .. }) => {}
             Some(Pattern::Shared | Pattern::Combining { .. }) if is_small => is_dear = true,
-            Some(Pattern::Shared) => (is_dear, may_outgrow) = (true, true),
-            Some(Pattern::Gather { .. }) if is_in_arena => is_dear = true,
+            Some(Pattern::Gather { .. }) if access.layout().is_none() => is_dear = true,
             Some(_) if is_small => {}
-            Some(_) => return false,
+            Some(_) => return,
         }
         jumping.push(access);
     }
-    // Page faults on a site that cannot fit may cost far more than sectors, so they must be negligible beside all the loop's work.
-    is_dear && if may_outgrow { !would_miss(inside.iter().copied()) } else { !mostly_wait(jumping) }
+    if let Some(runs) = planned.loops.get_mut(&function.outline.loops[nest].ordinal) {
+        runs.is_paged_first = is_dear && !mostly_wait(jumping);
+    }
 }
 
 /// How often the short functions that a nest calls touch each site at random, as the sort of a list of row numbers does. Those

@@ -213,7 +213,7 @@ fn only_the_table_that_would_miss_gets_sectors() {
 }
 
 #[test]
-fn a_nest_begins_on_page_faults_if_its_sectors_are_for_a_table_that_fits() {
+fn a_nest_begins_on_page_faults_only_if_its_sectors_are_for_a_table_that_fits() {
     let is_paged_first = |table_bytes, page_faults| {
         let mut case = Case::new().word(Load, 0, sweep(8)).word(AtomicUpdate, 1, random());
         case.profile.timeline.iter_mut().for_each(|snapshot| snapshot.live_bytes.extend([(1, table_bytes)]));
@@ -224,31 +224,6 @@ fn a_nest_begins_on_page_faults_if_its_sectors_are_for_a_table_that_fits() {
     assert!(is_paged_first(HEAP_BYTES / 50, 100));
     assert!(!is_paged_first(HEAP_BYTES / 50, COUNT / 10));
     assert!(!is_paged_first(HEAP_BYTES / 2, COUNT / 10));
-}
-
-#[test]
-fn a_nest_with_sectors_on_a_large_table_begins_on_page_faults_if_those_are_negligible() {
-    let is_paged_first = |page_faults| {
-        let mut case = Case::new().word(Load, 0, sweep(8)).word(AtomicUpdate, 1, random());
-        case.function().accesses.get_mut(&0).unwrap().page_faults = 0;
-        case.function().accesses.get_mut(&1).unwrap().page_faults = page_faults;
-        assert_eq!(case.patterns(), [STREAM, Pattern::Shared]);
-        case.plan_with(&[]).functions[&case.outline.id()].loops[&3].is_paged_first
-    };
-    assert_eq!([COUNT / 3000, COUNT / 1000].map(is_paged_first), [true, false]);
-}
-
-#[test]
-fn a_wide_range_of_an_arena_begins_on_page_faults_and_so_does_the_loop_around_it() {
-    let mut case = Case::new().word(Load, 0, within(HEAP_BYTES / 64, 0.0));
-    case.outline.loops.insert(0, LoopOutline { ordinal: 2, parent: None, takes_chunks: false });
-    (case.outline.loops[1].parent, case.outline.accesses[0].within) = (Some(0), Some(1));
-    case.function().counters = vec![1, 4, 4, COUNT, 1, 1, 0];
-    let access = case.function().accesses.get_mut(&0).unwrap();
-    (access.layouts, access.page_faults) = (Vec::new(), 100);
-    let plan = case.plan_with(&[]);
-    let loops = plan.functions[&case.outline.id()].loops.values().map(|runs| (runs.nest, runs.is_paged_first));
-    assert_eq!(loops.collect::<Vec<_>>(), [(false, true), (true, true)]);
 }
 
 #[test]
