@@ -22,7 +22,7 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | the studies from which the present design follows | `study-*`; [marks](marks.md) has the aims, and the latest figure for each |
 | the network and the cluster | [reads-among-many-lenders](reads-among-many-lenders.md), [sections-two-batches-ahead](sections-two-batches-ahead.md), [sections-fewer-sends](sections-fewer-sends.md), [store-hot-means-saturated](store-hot-means-saturated.md), [store-gathered-objects-stay](store-gathered-objects-stay.md), `store-*`, `lender-*`, `transport-*`, `cluster-*` |
 | how we know that it is right | [what-counts-as-a-wrong-answer](what-counts-as-a-wrong-answer.md), `checker-*`, [promise-verdicts](promise-verdicts.md), [promise-runs](promise-runs.md), [attack-on-the-cluster](attack-on-the-cluster.md), [attack-on-sorts-budgets-and-witnesses](attack-on-sorts-budgets-and-witnesses.md), [attack-on-python-rust-and-the-faster-paths](attack-on-python-rust-and-the-faster-paths.md), [attack-on-the-mended-wrong-answers](attack-on-the-mended-wrong-answers.md), [store-simulator](store-simulator.md), [differential-fuzzer](differential-fuzzer.md), [effects-of-speculation](effects-of-speculation.md) |
-| programs that were not written for us | [first-runs](first-runs.md), [why-loops-forfeit-the-plan](why-loops-forfeit-the-plan.md), [second-runs](second-runs.md) and [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md), [real-software](real-software.md) |
+| programs that were not written for us | [first-runs](first-runs.md), [why-loops-forfeit-the-plan](why-loops-forfeit-the-plan.md), [waits-and-calls-that-served-nothing](waits-and-calls-that-served-nothing.md), [second-runs](second-runs.md) and [generality-table](generality-table.md) first; `generality-*`, [pass-corpus](pass-corpus.md), [real-software](real-software.md) |
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md), [rescuing-a-job](rescuing-a-job.md), [pipelines-and-schedulers](pipelines-and-schedulers.md), [a-tree-of-processes](a-tree-of-processes.md), [fork-guardian](fork-guardian.md), [fork-keepers](fork-keepers.md), [narrowing-snapshots](narrowing-snapshots.md), [workers-adopt-inherited-lines](workers-adopt-inherited-lines.md), [diagnosis-in-python](diagnosis-in-python.md), [driver-python-budget](driver-python-budget.md), [driver-python-exactness](driver-python-exactness.md), [driver-python-parts](driver-python-parts.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [layout-of-the-crates](layout-of-the-crates.md), which has the old names, [cache-structure](cache-structure.md) |
 | how the checks are kept quick, and a loss of speed is noticed | [one-pool-of-tests](one-pool-of-tests.md), [regression-records](regression-records.md), [publishing-on-one-commit](publishing-on-one-commit.md) |

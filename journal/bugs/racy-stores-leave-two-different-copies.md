@@ -14,5 +14,6 @@
   where their ranges meet. With four threads and 64 MiB, in the median of four runs on a busy machine, the racing search went from 1.1 s to 1.6 s,
   and a bare scatter from 1.0 s to 1.4 s. `join`, `rollup`, `pagerank` and `graph_rank` at 1 GiB with three threads did not change beyond the
   noise of two runs each, which was a third or more. Many threads were not measured, and will wait more. A line's record grew by 24 bytes.
+  Scatters that share no byte [no longer wait](../waits-and-calls-that-served-nothing.md).
 - **Attempts to break it:** a tester's notes: 4 to 16 threads raced with scatters and streams, beside a timer's handler, forks, syncs, SIGSTOP, exit, connection resets,
   and killed, paused and stopped lenders. The copies always agreed and nothing hung; with all lenders away, SIGTERM and the timeout still ended the job.
