@@ -473,6 +473,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 - [A drain or a resize took what a job had reserved](bugs/drain-ignores-an-unused-reservation.md)
 - [A restored etcd brought back an ended job's reservation](bugs/restored-etcd-revives-a-reservation.md)
 - [A large cluster kept an overloaded etcd from catching up](bugs/large-cluster-keeps-etcd-behind.md)
+- [A job that scatters its writes stands still for most of a repair](bugs/scattered-writes-wait-for-the-whole-repair.md), which is open
 - [On crowded cores an injected latency of 20 µs took 8 ms](bugs/injected-latency-crawls-on-crowded-cores.md)
 - [A command failed while etcd's leader hung](bugs/paused-etcd-leader-fails-commands.md)
 - [A job outlasted its `--reserve-timeout` while etcd was down](bugs/reserve-timeout-hangs-without-etcd.md)

@@ -43,8 +43,5 @@ The watch is not cheaper in processor time at this size: it looks every 1-2 s, w
 
 ## What is left
 
-- **1,000 lenders with 200 jobs have not run.** One try, on 16 cores of a machine with a load of 230, had 500 lenders up after 18 s, but not 600 a minute later, and so started no job. That looks like [the open bug](bugs/large-cluster-keeps-etcd-behind.md) of an etcd that falls behind; it was not traced.
-  [`bench/fleet/crowd`](../bench/fleet/crowd) now plays that, and stops before the process ids run out. It has run only at a fifth of the size, once, on 16 cores: 200 lenders were up in under a second, and all 40 jobs were right after a lender's death beside four suspended ones.
-  The jobs added 1,960 threads, 49 each. With eight for each lender, the full size should need about 18,000 of the usual 32,768 ids.
+- The full size has [a page of its own](fleet-a-thousand-lenders.md).
 - A slab that can get no standby keeps its caretaker asking all, at the old rate of ten lenders a second.
-- An agent still has a thread for each lender while it tells them that a child's heap has ended.
