@@ -144,9 +144,11 @@ The training now merges by parts in four ways, for each of eight types.
 `tests/numpy/check --tuned` has now run all of its parts for numpy 2.3.5, pandas 3.0.6 and scipy 1.16.3, with the recipes as they were before this section. No outcome differed from the wheels'. Two parts thrash in 192 MiB, in Python's collector:
 
 - numpy's `_core` took 15 s and more for each test that collects, and we ended it after 1,901. In 640 MiB its 36,149 passed, with 29 GB fetched.
-- pandas' groups had all their outcomes after half an hour, and then stood in pytest's last collections.
+- pandas' groups had all their outcomes after half an hour, and then stood in pytest's last collections, where we ended them. We compared those 22,764 passes by hand.
 
-With this section's recipes, the same check passed for numpy 2.4.6 and pandas 3.1.2 in all parts but `_core`, `linalg`, `ma`, the groups and scipy's, which were not run.
+With this section's recipes, all 13 parts passed for numpy 2.4.6, pandas 3.1.2 and scipy 1.17.1; `_core`, `linalg`, `ma`, the groups and scipy's were given 640 MiB.
+The older versions were tuned again, and passed the seven parts that we repeated: numpy's `lib`, `test_unchanged`, and pandas' reshaping, takes, tables, algorithms and indexing.
+So with its default budget the check cannot finish `_core` in useful time. Give it `--local-mib 640`.
 
 ## What a tuning costs
 

@@ -20,7 +20,7 @@ Another 1,170 were for cleaned pages that are never parked, such as the hottest.
 
 ## What was tried
 
-Commits SHARING and POLLING have these as switches.
+Commits 8d432b61 and 1ce2b8cd have these as switches.
 
 | Change | Why it is safe |
 |---|---|
@@ -40,7 +40,7 @@ Seconds on a quiet EPYC, at 8 GiB in 1,000 MiB, with 16 threads and 16 lenders, 
 | DuckDB | 29.7\*, 20.1, 21.1 | | 20.5, 20.7, 20.0 | |
 | Tuned `join`, at 8% local | 9.4, 10.3, 8.5 | | 9.4, 10.0, 9.3 | |
 
-\* The first run of its kind on a new machine, with nearly twice the user time. It says nothing of the change.
+\* The first run of its kind on a new machine, with nearly twice the user time. It says nothing of the change. `pagerank` and the untuned programs gave no figures there.
 
 On the Xeon, with 10 threads at 1 GiB in 160 MiB, `rolling` took 3.0, 3.2 and 3.3 s unchanged, and 3.0, 3.2 and 3.8 with A, B and C. `wide_table` took 2.9, 3.0 and 3.5 against 3.0, 3.2 and 3.2.
 polars took 9.8 and 6.1 s against 5.8 and 9.1, as the host's load came and went. With A and B alone it took twice the faults in one run of two. The changes were not timed apart otherwise.
