@@ -8,7 +8,7 @@ static uint32_t *rows;
 
 static int outgrows(uint32_t cluster, uint32_t distinct) {
     for (uint32_t row = 0; row < ROWS; row++) rows[row] = row / cluster * 2654435761u % distinct;
-    return farside_outgrows((farside_keys){(char *)rows, sizeof *rows, ROWS, sizeof *rows, 0}, BYTES_EACH);
+    return farside_outgrows((farside_keys){(char *)rows, sizeof *rows, ROWS, sizeof *rows, 0}, BYTES_EACH, 0);
 }
 
 // Numbers keys by their first rows, as pandas' kernel does.
