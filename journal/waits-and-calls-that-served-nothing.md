@@ -54,6 +54,8 @@ No sample of the three core jobs lies in the comparison of scatters. **None of t
 | `trade-marks` | 19.8, 10.7 | 18.6, 9.8 |
 | `basket-affinity` | 13.7, 12.0 | 9.4, 10.3 |
 
+With a lender killed or stopped for 4 s in `title_similarity`'s `invert`, and one killed in `claims_adjudication`'s `join`, each printed what it does without. The peak of local memory stayed at 151 to 153 of 163 MiB.
+
 ## What failed
 
 | Guess | What happened |
@@ -64,6 +66,8 @@ No sample of the three core jobs lies in the comparison of scatters. **None of t
 
 ## What to try next
 
-1. **`audience-reach`'s `reach` is served by the simulated pager,** which sees a fault in 3,000 to 150,000 touches. But the planner marks three brief nests, and the pass takes the loop around them, which has no mark. The second design above marks that loop too, and needs only to be timed.
+1. **`audience-reach`'s `reach` is served by the simulated pager,** which sees a fault in 3,000 to 150,000 touches. Yet it begins on its plan: by reading, the planner marks brief nests, and the pass takes the loop around them, which has no mark.
+   With every loop of `reports.rs` marked by hand in the plan, the job took **19.0 and 20.5 s, against 41.8 and 39.0,** and 15.0 and 15.1 untuned; each three ran side by side.
+   The second design above is meant to mark that loop. Whether it does, and what it costs other programs, is not known.
 2. **The inline check knows lines, and not pages.** With a bit for each page there, code that may use sectors would run on page faults at nearly its own speed, and the first guess above might hold.
 3. **A slice cannot see its own batch's stores.** `customer-dedup`'s `cluster` and `crm_match`'s `merge` store a pointer to the current row and then read through it, so their gathers miss on bytes that a stream has just had. A miss could look there first.
