@@ -1,8 +1,31 @@
 # A thousand lenders and two hundred jobs
 
-**The problem.** [`bench/fleet/crowd`](../bench/fleet/crowd) had run only at a fifth of its size. All runs here shared 32 cores and 125 GiB with builds and tests, so believe their counts before their seconds.
+**The problem.** [`bench/fleet/crowd`](../bench/fleet/crowd) had run only at a fifth of its size. The machine has 32 cores and 125 GiB.
+
+**A thousand lenders hold with 100 jobs, and not with 200.** These runs are from 79026bdb, with the machine to themselves.
+
+| Jobs | Lenders up after | Heaps filled after | Cores while the jobs sleep | Repair beside a tenth suspended | Threads | Outcome |
+|---|---|---|---|---|---|---|
+| 100 | 3.9 s | 11 s | 19.5 | 7.9 s | 13,900 | All were right |
+| 100, with a profile | 4.3 s | 17 s | 18.4 | 7.9 s | 13,900 | All were right |
+| 200 | 5.0 s | **Not in 130 s** | | | 18,000; 24,100 as they were killed | Stopped at a load average of 1,400, as it reached the 89 GiB that it was allowed |
+
+The lenders alone take 2.9 cores and 8,100 threads. So the process ids would do, but **the cores do not**: a job that sleeps costs 0.16 of one, and 200 would take all 32.
+A job keeps a session with every lender, also with those that have nothing of it. That is 160 µs a second for each pair:
+
+| Thread | Cores, with 100 jobs asleep | For |
+|---|---|---|
+| The lenders' workers | 5.9 | Answering a ping a second from each job, with the room that is left |
+| The lenders' main threads, and the agents | 4.3 | Going through every job, five times a second |
+| The jobs' stores | 4.2 | Those pings; polling 1,000 sockets; reckoning the cluster's room |
+| The jobs' janitors | 3.0 | Asking each socket for its memory |
+| etcd and its clients | 0.7 | |
+
+On separate machines that is a fourteenth of a core for each job and a hundredth for each lender, which is why it has not mattered. The cure would be to ping seldom, or not to call, a lender that has nothing of the job. It was not tried: placement and the search for room rely on those answers.
 
 ## Steps up, at 0c93a12f
+
+These and the rest shared the machine with builds and tests, so believe their counts before their seconds.
 
 | Lenders, jobs | Lenders up after | Heaps filled after | The machine's threads | Outcome |
 |---|---|---|---|---|
@@ -11,7 +34,7 @@
 | 500, 100 | 3.6 s | Not in 130 s | 10,600, then **26,800** | Stopped at a load average of 1,000, beside eight builds |
 
 **A crowd that lacks cores collapses.** In the third run etcd fell behind, and nine jobs stood still for want of a permit. So it can go with 150 lenders and 40 jobs on 16 busy cores: they filled their heaps in 41 s, 51 s and over 90 s, and in 3 s on all 32.
-Much of the upkeep is due by the second and not by the byte, and goes with lenders times jobs. A profile at 300 and 60 was flat, with no function of Farside's over 3%. On separate machines only etcd would bear that product.
+The upkeep is due by the second and not by the byte, so a slow start costs more of it. A profile at 300 and 60 was flat, with no function of Farside's over 3%.
 
 ## Two mends
 
@@ -28,6 +51,7 @@ Rounds of `ask_all` would have been less code, but one silent lender would hold 
 
 That does not end the collapse: the 51 s above were with it. etcd still sends both of a job's entries to every lender.
 
-## Wrong guess
+## Wrong guesses
 
+- That etcd's events were the limit. They are a twenty-fifth of the upkeep while jobs sleep.
 - That the 150 were slow because their lenders were small. With the same 56 MiB each, on all cores, the heaps were full in 2.3 s.
