@@ -70,5 +70,15 @@ Carrying also kept `pagerank`'s last 4 GiB at one copy for 45 s, after 94% had b
 
 ## On one machine
 
+The same counts at 79026bdb, with 8 threads and 24 lenders on eight shared cores, and the same plans at both sizes. All outputs were right. 40 GiB did not fit beside the machine's other work, nor did 24.
+
+| For each GiB, at 4 GiB → at 16 GiB | GiB read | GiB written | Sends | The job's processor seconds | The lenders' |
+|---|---|---|---|---|---|
+| `join` | 2.30 → 2.28 | 2.04 → 2.04 | 226,000 → 91,000 | 16.6 → 12.7 | 9.5 → 6.7 |
+| `rollup` | 1.72 → 1.64 | 2.17 → 2.17 | 29,000 → 25,000 | 6.0 → 5.1 | 4.1 → 3.7 |
+| `pagerank` | 5.28 → 4.92 | 4.26 → 3.64 | 23,000 → 15,000 | 13.6 → 13.0 | 6.6 → 5.7 |
+
+Nothing grows. The bytes are flat within 20%, but the sends of `join` and `pagerank`, and `join`'s processor time, fall by more than that.
+
 `bench/fleet/rack-loss join --mb 768 --lenders 8`, on crowded cores, lost two lenders of eight at once. The job was right, and its longest stall was 0.19 s.
 That script builds and tunes its job, and the machines above had no compiler, so there the jobs were started by hand.
