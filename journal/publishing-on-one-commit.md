@@ -21,4 +21,7 @@ The aim was every table within 45 minutes on 32 cores, builds included.
 
 **One folder for the programs** would have changed how they build: two names occur in two sets, and each set has its own flags and lock files. So the sets are subfolders of `bench/programs`, under one README.
 
+**It took 47 minutes on 79026bdb:** 8.5 to build and tune, 15.5 for three rounds of the core jobs, and 23 for two runs of the 44 other rows. Of two runs the page gives the slower.
+With the mean of the two, the twenty programs' median would be 3.6x and not 4.0x. The cores waited 139 s for the host in the first core round, 48 s in the others' first runs, and under 4 s in each later part.
+
 The GAP suite is not in the tables, as the quiet machine could not fetch its source.
