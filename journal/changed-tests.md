@@ -855,3 +855,4 @@ The test passed only by finishing sooner. Its new lenders now have the old ones'
 | `unseen_data.rs` and the end-to-end tests' `Status`, with numbers for unknown sums | Stricter. An unknown sum still ends no wait for 0, and must now be above 0 in the output |
 | `the_calls_that_repeat_setuid…` | It went with its search. But what it guarded against is back: [glibc can abort](attack-on-the-mended-wrong-answers.md#found) in a program without the runtime |
 | `the_next_step_knows_the_lenders_that_have_come…` | Sound. Its first form demanded that a job run on without etcd and without any witness, which it must not. The new lenders still have unknown addresses, and the capacity, times and demands are the same |
+| `drains_that_race…`, moved into a helper; `parts.c`, with its helper's new argument | Their loads and demands are the same |

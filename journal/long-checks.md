@@ -93,3 +93,58 @@ These ran once for each commit, at full size, on an idle machine of 32 cores. **
 | The flood's `records`: demand reads' worst p99 wait, against twice the idle one | 741 ms against 5.8, at one depth | 262 ms against 4.1; it misses at four depths. `lines` and `quick-lines` meet their marks |
 
 Not run at these commits: the long checker and its tours, the hot lender's two longer cases, the long fuzzers, the soak's slow tests, the long open bugs as a whole, Slurm, Kubernetes and the alerts.
+
+## At 79026bdb
+
+All ran once, within 40 minutes, on one machine of 32 cores. Its load was 80 to 250, and 10 to 150 for the fleet's loads. **No answer was wrong, and no data was lost.**
+[The outside check of the promises](promise-runs.md#run-bc) has its own entry.
+
+### Outside reproducers
+
+| Group | Result |
+|---|---|
+| Wrong answers of 902e5cdf | 9 of 9. The one of [NaNs' signs](bugs/tuned-nan-has-another-sign.md), which is apart, still shows |
+| A fleet's faults | 3 of 3 |
+| Tools | 2 of 3. **`py-spy` still hangs** without `--nonblocking`, which is [an open bug](../tests/bugs/README.md) |
+| All older, mended bugs | 177 of 181, in 12 minutes with nine at a time. The tuned packages take five more |
+
+The other four are as at 0c93a12f:
+
+- One needs swap, and did not run.
+- One demands two copies on one host, and fails as it did at 902e5cdf.
+- One could not check, as its control looks for the cluster's key in the first process, which [no longer has it](changed-tests.md#the-control-that-looked-for-the-clusters-key-in-the-first-process).
+- `etcd-writer-reads-and-changes-heap` could not check. It opens a relay for each value in etcd that names a lender, and jobs' entries now name their witnesses, so it bound a port twice.
+  A copy that opens one relay for each lender, and still rewrites every such value, passed.
+
+### The soak
+
+| Part | Size | Seconds | Result |
+|---|---|---|---|
+| `checker`, seed 1 | Whole: 60 clusters, 1,185 faults, 291,303 operations | 566 | Passed |
+| `checker-further`, seed 1 | Whole: 33 clusters, 328 faults | 237 | Passed |
+| `checker-tls`, seed 1 | Whole: 13 clusters, 76 faults | 68 | Passed |
+| `checker-tours`, seed 1 | Whole: 12 clusters, 248 faults | 140 | **Failed** in `replaced-jobs`; see below |
+| `faults-overlap-on-abc`, seed 801027, which [had failed](attack-on-the-mended-wrong-answers.md#found) | One cluster | 58 | Passed |
+| `simulator` | 500 seeds of every story, from 4,000,000, of its 100,000; and the 18 rare seeds | 387, 24 | Passed. A seed takes about 3 s of one core, so the whole part would take over 80 hours of one |
+| `differential` | 56 programs of `loops` and 71 of `shapes`, from 930000, of its 7,500 | 879 | All agree |
+| `fuzz`, seed 1 | A quarter: 4.6 million inputs | 100 | Passed |
+| `open-bugs` | The 20 long ones that show always or never | 310 | As listed: 19 show, and the firewall's does not |
+| `numpy` | `lib`, `linalg` and `ma`: 9,529 tests | 67 | Passed |
+| `slurm`, `kubernetes`, `alerts` | Whole | 74, 5, 21 | Passed |
+
+**`replaced-jobs` said that a rerun had started beside a frozen job.** The lenders' logs show that the old job had ended, with its message of a cancellation, 0.2 s before the rerun's program began.
+So its agent ran, although the tour had sent it `SIGSTOP`. The kernel wakes an agent when its link has news, and that job was under a second old; but what woke it was not seen.
+The tour should demand that the old job has ended, and not that the rerun waits. It is unchanged, and was not run again. At 43d1da0b it failed on another seed, [for a reservation that waited](attack-on-the-mended-wrong-answers.md#found).
+
+### The fleet's loads
+
+They had their full sizes and their defences on, but only 16 cores, beside other work on the other 16.
+
+| Load | Result |
+|---|---|
+| The storm | **Met its marks:** pauses of 26 and 42 ms, and 75% and 87% in the worst second |
+| The hot lender's `one-minute` | **Missed:** 1.13x for a key and for a range, against 1.1x, with links 88% full, against 90%. The busiest lender served 1% |
+| The flood's `records` | **Missed two marks.** Demand reads' p99 wait was 66 ms at depth 8 and 1,247 ms from depth 512, against twice 3.4. Throughput fell 15% beyond its best depth, against 10%. Both are worse than at 1bbe475d, on an idle machine |
+| The flood's `lines` | Met its marks. `quick-lines` was cut off after four minutes, before its last depth and its verdict |
+
+**Not run:** the planted bugs, numpy's `_core`, the tuned packages' own tests, the soak's slow tests, both parts of polars, the long open bugs that show only sometimes, the hot lender's two longer cases, the loads without their defences, and `mixed`.

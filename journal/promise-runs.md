@@ -316,3 +316,18 @@ No answer was wrong, and 54 of 57 scenarios held. The machine was crowded at fir
 
 The judge crashed on a `null` sum in `child-syncs-alone`. A copy that adds `null` as 0 to its two estimates of the heap, and is otherwise the same, found nothing there.
 The run was before the status [began to ask agents](bugs/status-counts-unseen-data-as-safe.md#attempts-to-break-it).
+
+## Run BC
+
+The outside check, whole and unchanged, at 79026bdb, on the new seed 100947. It took nine minutes with six clusters at a time, at a load of 100 to 480.
+**None of its 15,675 answers, under 290 faults, was wrong, and no data was lost.** 55 of 57 scenarios held, among them `family`, `agent-lost` and all five with overlapping faults. Neither of the others was run again unchanged.
+
+| Scenario | Finding | Judgement |
+|---|---|---|
+| `sorts-and-appends` | 49: a `qsort` had no answer after 180 s, while the lenders moved 2.8 GiB in 15 s. | A crawl, like [that of wide rows](bugs/qsort-of-wide-rows-crawls.md) in run BB. It is open. |
+| `jobs-given-up` | 18: a request had no answer after 125 s. | As in run BB: the scenario continues the old job only once its rerun has started, and the rerun said that it waits for a suspended job. |
+
+A copy of `jobs-given-up` continues the stopped processes after 8 s, and differs in nothing else. It held on seeds 100947 to 100949: 319 answers and 9 faults. Its change has had no second reader.
+
+`family` holding on this seed does not mend it on seed 91723, where [syncs still lack room](narrowing-snapshots.md#what-is-left).
+The project's own checker, and the outside reproducers, are among [the long checks](long-checks.md#at-79026bdb).
