@@ -29,7 +29,7 @@ def figure(run: Run) -> str:
 def slowdown(runs: list[Run]) -> str:
     timed = sorted((run for run in runs if run.is_timed), key=lambda run: run.slowdown)
     parts = [f"**{figure(median(timed))}x**"] if timed else []
-    if len(timed) > 1:
+    if len(timed) > 1 and timed[0].outcome != STOPPED:
         parts.append(f"({figure(timed[0])} to {figure(timed[-1])})")
     if len(timed) < len(runs):
         parts.append(f"failed in {len(runs) - len(timed)} of {len(runs)}")

@@ -19,6 +19,7 @@ class Tables(unittest.TestCase):
 
     def test_runs_that_were_stopped_count_towards_the_median(self):
         self.assertEqual(page.slowdown([duckdb(100, STOPPED), duckdb(20), duckdb(100, STOPPED)]), "**over 10x** (2.00 to over 10)")
+        self.assertEqual(page.slowdown([duckdb(100, STOPPED), duckdb(100, STOPPED)]), "**over 10x**")
 
     def test_a_failure_shows_beside_good_runs(self):
         self.assertEqual(page.slowdown([duckdb(20), duckdb(0, "WRONG OUTPUT")]), "**2.00x** failed in 1 of 2")
