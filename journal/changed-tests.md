@@ -856,3 +856,8 @@ The test passed only by finishing sooner. Its new lenders now have the old ones'
 | `the_calls_that_repeat_setuid…` | It went with its search. But what it guarded against is back: [glibc can abort](attack-on-the-mended-wrong-answers.md#found) in a program without the runtime |
 | `the_next_step_knows_the_lenders_that_have_come…` | Sound. Its first form demanded that a job run on without etcd and without any witness, which it must not. The new lenders still have unknown addresses, and the capacity, times and demands are the same |
 | `drains_that_race…`, moved into a helper; `parts.c`, with its helper's new argument | Their loads and demands are the same |
+
+## A daemon that outlived its cluster
+
+`process::daemonising` had not failed, but it ended its cluster while the job's daemon still ran. That job then stood still for good, as it must, and each run of the tests left five processes behind.
+The test now also waits for the job's end. The agent of such a job takes an eighth of a core while it holds the job still; that is not mended.

@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use farside_e2e::{Cluster, Program, Run, tools};
+use farside_e2e::{Cluster, Program, Run, tools, wait_until};
 
 const BUDGET_MIB: u64 = 48;
 const OPTIONS: [&str; 2] = ["--local-memory", "48MiB"];
@@ -38,11 +38,21 @@ as_in_the_stock_build! {
     closing_all_by_syscall closing_all_inline closing_each_by_syscall closing_each_inline replacing_each_by_syscall
     replacing_each_inline lowering_the_file_limit changing_user changing_root filter_against_exec handler_set_after_vfork
     children_that_allocate protecting_while_a_child_lives barrier_with_forks neighbours_and_forks huge_reservations
-    forks_in_a_handler setting_ids_meanwhile forking_during_zero_copy daemonising exec_among_busy_threads
+    forks_in_a_handler setting_ids_meanwhile forking_during_zero_copy exec_among_busy_threads
     exit_among_busy_threads changing_root_and_ending_by_threads
     ending_by_threads_beside_a_ring filter_against_debugging
     changing_user_with_capabilities changing_user_without_capabilities closing_all_from_generated_code
     changing_ids_in_two_threads changing_user_after_a_thread_without_capabilities changing_user_under_a_filter
+}
+
+#[test]
+fn daemonising() {
+    let (program, tuned, cluster) = prepare();
+    let outcome = cluster.run(&OPTIONS, &tuned).arg("daemonising").finish();
+    assert!(!outcome.stderr.contains("refused"), "{outcome:#?}");
+    assert_eq!(outcome.success_within(BUDGET_MIB), program.stock_output(&["daemonising"]));
+    // Without its cluster, the daemon would stand still for good.
+    wait_until("the daemon's end", || cluster.status().jobs.is_empty());
 }
 
 #[test]
