@@ -83,9 +83,9 @@ impl Link {
         self.sent_requests < requests.admitted(self.id) && !self.is_blocked && self.socket.is_open()
     }
 
-    /// Whether its next byte is the first of a request.
+    /// Whether every request that it has begun is wholly sent. One that TLS has encrypted a part of is begun.
     pub fn is_between_requests(&self) -> bool {
-        self.sent_bytes == 0
+        self.sent_bytes == 0 && self.socket.owed_bytes() == 0
     }
 
     /// Whether the next byte that it receives is the first of a reply.
@@ -98,7 +98,7 @@ impl Link {
         self.unanswered_bytes
     }
 
-    /// Sends one piece, of as many requests as it takes. Unless it `may_begin` one, it only goes on with the last.
+    /// Sends one piece, of as many requests as it takes. Unless it `may_begin` one, it only goes on with those that are begun.
     pub fn send(
         &mut self,
         requests: &mut Dispatcher<Transfer>,
@@ -107,9 +107,10 @@ impl Link {
     ) -> Result<(), Loss> {
         let (mut parts, mut buffer) = (ArrayVec::<Part, SLICES_PER_SEND>::new(), Vec::new());
         let (mut framed_bytes, mut used_bytes, mut start) = (0, 0, self.sent_bytes);
-        let end_place = if may_begin { requests.admitted(self.id) } else { self.sent_requests + 1 };
-        for place in self.sent_requests..end_place {
-            if framed_bytes >= PIECE_BYTES || parts.remaining_capacity() < MAX_PIECES {
+        let (mut offered_bytes, owed_bytes) = (0, self.sent_block_bytes + self.socket.owed_bytes());
+        for place in self.sent_requests..requests.admitted(self.id) {
+            let is_begun = start > 0 || offered_bytes < owed_bytes;
+            if !(may_begin || is_begun) || framed_bytes >= PIECE_BYTES || parts.remaining_capacity() < MAX_PIECES {
                 break;
             }
             let transfer = requests.payload(self.id, place);
@@ -134,10 +135,11 @@ impl Link {
                     packer.handle_work(began.elapsed());
                     first..used_bytes
                 });
+                offered_bytes += blocks.as_ref().map_or(plain.len(), Range::len);
                 parts.push(Part { plain, blocks });
             });
         }
-        let mut is_counted = !self.is_between_requests();
+        let mut is_counted = self.sent_bytes > 0;
         let result = self.send_parts(&parts, &buffer);
         if !buffer.is_empty() {
             packer.keep_buffer(buffer);

@@ -77,12 +77,17 @@ impl Socket {
         Some((self.lender, self.mismatch.as_ref()?))
     }
 
-    /// Returns how much the socket took. The next call has to start with the rest.
+    /// Returns how much the socket took. The next call has to start with the rest, and offer at least [`Self::owed_bytes`].
     pub fn send(&mut self, pieces: &[IoSlice<'_>]) -> Result<usize, Loss> {
         match self.stream.write_vectored(pieces) {
             Err(error) if is_transient(&error) => Ok(0),
             result => Ok(result?),
         }
+    }
+
+    /// How much has been offered, and is neither taken nor free to be held back.
+    pub fn owed_bytes(&self) -> usize {
+        self.stream.owed_bytes()
     }
 
     /// Returns how much the socket had.

@@ -18,12 +18,23 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts lenders of `capacity_bytes` each.
+    /// Starts lenders of `capacity_bytes` each. They use TLS, as those of a real cluster do.
     ///
     /// # Panics
     /// If one cannot start.
     pub fn start(lenders: usize, capacity_bytes: u64) -> Self {
-        Self::start_with(lenders, &farside_lender::Config::new(capacity_bytes, Secret::from_bytes(b"only for tests")))
+        Self::start_with(lenders, &Self::lender_config(capacity_bytes))
+    }
+
+    /// The same without TLS, for a test that reads or damages what passes.
+    pub fn in_the_clear(lenders: usize, capacity_bytes: u64) -> Self {
+        Self::start_with(lenders, &farside_lender::Config { tls: false, ..Self::lender_config(capacity_bytes) })
+    }
+
+    /// The settings that [`Self::start`] gives each lender.
+    pub fn lender_config(capacity_bytes: u64) -> farside_lender::Config {
+        let secret = Secret::from_bytes(b"only for tests");
+        farside_lender::Config { tls: true, ..farside_lender::Config::new(capacity_bytes, secret) }
     }
 
     /// Starts lenders that are all configured alike.
@@ -39,7 +50,7 @@ impl LocalCluster {
 
     /// Lenders whose links a [`flood`] fills, so that they are saturated.
     pub fn on_slow_links(lenders: usize, capacity_bytes: u64) -> Self {
-        let config = farside_lender::Config::new(capacity_bytes, Secret::from_bytes(b"only for tests"));
+        let config = Self::lender_config(capacity_bytes);
         Self::start_with(lenders, &farside_lender::Config { bandwidth_bytes_per_s: Some(4 << 20), ..config })
     }
 

@@ -17,7 +17,7 @@ use crate::tls::Tunnel;
 /// With TLS or without, a short read means that the socket is empty, and bytes that a write has taken are with the
 /// kernel. Users owe it two things in return:
 ///
-/// - A write that was not taken whole is followed by one that starts with the rest. Some of that may be encrypted already.
+/// - A write that was not taken whole is followed by one that starts with the rest, and offers at least [`Self::owed_bytes`].
 /// - Before they wait for the socket to be readable, they have had a short read, or have asked [`Self::has_input`].
 pub struct Stream {
     socket: Socket,
@@ -63,6 +63,11 @@ impl Stream {
     /// Whether a read would return bytes that have left the socket already, and of which `poll` therefore knows nothing.
     pub fn has_input(&self) -> bool {
         self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_input())
+    }
+
+    /// How much the next write must offer again. An earlier one has encrypted that, so it can no longer be held back.
+    pub fn owed_bytes(&self) -> usize {
+        self.tunnel.as_ref().map_or(0, |tunnel| tunnel.encrypted_bytes())
     }
 
     /// Resets the connection, and drops all that is unsent or unread. The socket can then connect anew.

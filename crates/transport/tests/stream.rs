@@ -3,6 +3,8 @@
 use std::io::{ErrorKind, IoSlice, IoSliceMut, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use farside_transport::Stream;
 use farside_wire::handshake::{Caller, Challenge, Hello, Role, Verdict};
@@ -82,8 +84,36 @@ fn the_last_words_are_read_before_the_end() {
 }
 
 #[test]
+fn a_blocking_read_returns_what_is_decrypted_without_waiting_for_more() {
+    let (mut writer, mut reader) = connection(200 << 10);
+    socket2::SockRef::from(&reader).set_nonblocking(false).unwrap();
+    writer.write_all(&[7; 100]).unwrap();
+    reader.read_exact(&mut [0; 40]).unwrap();
+
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(reader.read(&mut [0; 1000]).unwrap()));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(60));
+}
+
+#[test]
 fn bytes_slipped_into_the_socket_end_the_connection() {
     let (writer, mut reader) = connection(200 << 10);
     rustix::io::write(&writer, &[b"\x17\x03\x03\x00\x40".as_slice(), &[0; 64]].concat()).unwrap();
     assert_eq!(reader.read(&mut [0; 100]).unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
+#[test]
+fn the_caller_offers_only_x25519() {
+    let (near, mut far) = UnixStream::pair().unwrap();
+    far.write_all(Challenge::new(LenderId(1), true).unwrap().as_bytes()).unwrap();
+    near.set_nonblocking(true).unwrap();
+    let mut caller = Stream::new(near);
+    let unanswered = caller.shake(&mut Caller::new(LenderId(1), Role::Observer), &Secret::from_bytes(b"one"));
+    assert_eq!(unanswered.unwrap_err().kind(), ErrorKind::WouldBlock);
+
+    let mut client_hello = [0; 1000];
+    let bytes = far.read(&mut client_hello).unwrap();
+    // The extension `supported_groups`, with a list of one (RFC 8446, section 4.2.7).
+    let only_x25519 = b"\x00\x0a\x00\x04\x00\x02\x00\x1d";
+    assert!(client_hello[..bytes].windows(only_x25519.len()).any(|window| window == only_x25519));
 }

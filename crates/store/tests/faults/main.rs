@@ -108,7 +108,7 @@ fn proxied(cluster: &LocalCluster, config: Config) -> (Arc<Store>, Vec<Arc<Misch
 
 #[test]
 fn writes_keep_their_order_while_lenders_die_one_after_another() {
-    survives_deaths(LocalCluster::start(6, 20 << 20));
+    survives_deaths(LocalCluster::in_the_clear(6, 20 << 20));
 }
 
 fn survives_deaths(mut cluster: LocalCluster) {
@@ -128,7 +128,7 @@ fn survives_deaths(mut cluster: LocalCluster) {
 
 #[test]
 fn damaged_frames_and_cut_connections_cost_only_time() {
-    [true, false].into_iter().for_each(|relays| survives_damage(&LocalCluster::start(3, 20 << 20), relays));
+    [true, false].into_iter().for_each(|relays| survives_damage(&LocalCluster::in_the_clear(3, 20 << 20), relays));
 }
 
 fn survives_damage(cluster: &LocalCluster, relays: bool) {
@@ -283,7 +283,7 @@ fn repairs_that_move_nothing_fail_a_sync_after_one_timeout_however_many_slabs_ta
 
 #[test]
 fn a_relay_that_has_stalled_is_tried_again_only_by_probes() {
-    let cluster = LocalCluster::start(2, 4 << 20);
+    let cluster = LocalCluster::in_the_clear(2, 4 << 20);
     let least_patience = Duration::from_secs(1);
     let (store, mischief) = proxied(&cluster, Config { least_patience, ..cluster.config() });
     let set_cut_off = |is_so| mischief.iter().for_each(|it| it.is_cut_off_from_lenders.store(is_so, Ordering::Relaxed));
@@ -309,7 +309,7 @@ fn a_relay_that_has_stalled_is_tried_again_only_by_probes() {
 
 #[test]
 fn a_lender_says_which_others_it_cannot_reach() {
-    let cluster = LocalCluster::start(2, 4 << 20);
+    let cluster = LocalCluster::in_the_clear(2, 4 << 20);
     let [asked, mut other] = cluster.members().try_into().unwrap();
     let (address, mischief) = proxy::start(other.address, 0);
     other.address = address;
@@ -326,7 +326,7 @@ fn a_lender_says_which_others_it_cannot_reach() {
 
 #[test]
 fn a_crash_is_survived_although_the_lenders_cannot_reach_each_other() {
-    let mut cluster = LocalCluster::start(3, 20 << 20);
+    let mut cluster = LocalCluster::in_the_clear(3, 20 << 20);
     let (store, mischief) =
         proxied(&cluster, Config { unreachable_timeout: Duration::from_secs(1), ..patient(&cluster) });
     mischief.iter().for_each(|proxy| proxy.rejects_lenders.store(true, Ordering::Relaxed));
@@ -340,7 +340,7 @@ fn a_crash_is_survived_although_the_lenders_cannot_reach_each_other() {
 /// The slabs are full of noise, and are written while they move. In the end only copies that the job has carried are left.
 #[test]
 fn the_job_carries_every_byte_of_a_drain_and_of_a_repair_between_lenders_that_cannot_reach_each_other() {
-    let mut cluster = LocalCluster::start(4, 20 << 20);
+    let mut cluster = LocalCluster::in_the_clear(4, 20 << 20);
     let (store, mut members) = (Store::new(patient(&cluster)).unwrap(), cluster.members());
     for member in &mut members {
         let (address, mischief) = proxy::start(member.address, 0);

@@ -1,4 +1,6 @@
 //! Stands between a job and a lender, and mistreats their bytes.
+//!
+//! It tells relays, probes and pulls by their handshakes, so tests of those need lenders in the clear.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -23,6 +25,7 @@ pub struct Mischief {
     pub rejects_lenders: AtomicBool,
     /// Only pulls and caretakers get through.
     pub is_hidden_from_job: AtomicBool,
+    pub connections: AtomicU64,
     pub relays: AtomicU64,
     pub probes: AtomicU64,
     /// Unless zero, about one byte in this many is flipped, or ends its connection.
@@ -43,6 +46,7 @@ pub fn start(lender: SocketAddr, seed: u64) -> (SocketAddr, Arc<Mischief>) {
     thread::spawn(move || {
         let mut rng = fastrand::Rng::with_seed(seed);
         for near in listener.incoming().flatten() {
+            mischief.connections.fetch_add(1, Ordering::Relaxed);
             let detour = *mischief.detour.lock().unwrap();
             let Ok(far) = TcpStream::connect(detour.unwrap_or(lender)) else { continue };
             for (from, to, is_reply) in [(&near, &far, false), (&far, &near, true)] {

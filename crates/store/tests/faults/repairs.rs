@@ -125,7 +125,7 @@ fn lenders_refresh_an_older_copy_if_the_repairs_target_has_died_while_the_job_is
 #[test]
 fn lenders_repair_for_a_job_that_reaches_only_one_of_them() {
     for reached in [1, 2] {
-        let mut cluster = LocalCluster::start(3, 8 << 20);
+        let mut cluster = LocalCluster::in_the_clear(3, 8 << 20);
         let (store, mut members) = (Store::new(cluster.config()).unwrap(), cluster.members());
         let mischief = [0, 1, 2].map(|index| put_behind_proxy(&mut members[index]));
         store.set_members(members.clone());

@@ -2,14 +2,12 @@
 
 use std::sync::atomic::Ordering;
 
-use farside_store::Secret;
 use farside_store::testing::LocalCluster;
 
 use crate::{Heap, eventually, patient, proxied, survives_damage, survives_deaths};
 
 fn cluster(lenders: usize, tls: bool) -> LocalCluster {
-    let config = farside_lender::Config::new(20 << 20, Secret::from_bytes(b"only for tests"));
-    LocalCluster::start_with(lenders, &farside_lender::Config { tls, ..config })
+    LocalCluster::start_with(lenders, &farside_lender::Config { tls, ..LocalCluster::lender_config(20 << 20) })
 }
 
 #[test]

@@ -42,3 +42,23 @@ fn writes_beyond_the_window_wait_in_their_channel_and_arrive_although_a_lender_d
         assert!(!heap.channel.has_sent_enough());
     }
 }
+
+/// The socket takes only a part of what TLS has encrypted, and then the window is full.
+#[test]
+fn a_full_window_breaks_no_connection_on_which_several_writes_are_encrypted() {
+    farside_transport::tcp::limit_send_buffers(8 << 10);
+    for relays in [true, false] {
+        let cluster = LocalCluster::start(2, 20 << 20);
+        let (store, mischief) = proxied(&cluster, Config { relays, ..patient(&cluster) });
+        let mut heap = Heap::new(&store, 1);
+        heap.write(|| ());
+        heap.channel.limit_sends(1, usize::MAX);
+        let connections = || mischief.iter().map(|it| it.connections.load(Ordering::Relaxed)).sum::<u64>();
+        let connections_before = connections();
+
+        (0..40).for_each(|_| heap.write(|| ()));
+        // Relays may yet be opened in the other direction.
+        assert!(connections() - connections_before < 8, "{connections_before}, then {}", connections());
+        heap.check();
+    }
+}

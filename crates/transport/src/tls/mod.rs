@@ -123,7 +123,9 @@ impl Tunnel {
             } else if is_drained && read_bytes > 0 {
                 return Ok(read_bytes);
             } else {
-                match self.receive(socket) {
+                // Even a socket that blocks does so only for the first byte.
+                let flags = if read_bytes > 0 { RecvFlags::DONTWAIT } else { RecvFlags::empty() };
+                match self.receive(socket, flags) {
                     Ok(bytes @ 1..) => is_drained = bytes < BATCH_BYTES,
                     Err(error) if error.kind() == ErrorKind::Interrupted => {}
                     Err(error) if read_bytes == 0 => return Err(error),
@@ -134,9 +136,9 @@ impl Tunnel {
         }
     }
 
-    fn receive(&mut self, socket: &Socket) -> io::Result<usize> {
+    fn receive(&mut self, socket: &Socket, flags: RecvFlags) -> io::Result<usize> {
         let mut batch = Vec::with_capacity(BATCH_BYTES);
-        let (bytes, _) = rustix::net::recv(socket, spare_capacity(&mut batch), RecvFlags::empty())?;
+        let (bytes, _) = rustix::net::recv(socket, spare_capacity(&mut batch), flags)?;
         if let Some(renewal) = &mut self.renewal {
             renewal.handle_received(&batch);
         }
@@ -178,8 +180,13 @@ impl Tunnel {
         Ok(())
     }
 
+    /// The plain size of what is encrypted, and not yet taken.
+    pub fn encrypted_bytes(&self) -> usize {
+        self.outgoing.iter().map(|record| record.plain_bytes).sum()
+    }
+
     pub fn write(&mut self, socket: &Socket, pieces: &[IoSlice<'_>]) -> io::Result<usize> {
-        let encrypted_bytes = self.outgoing.iter().map(|record| record.plain_bytes).sum();
+        let encrypted_bytes = self.encrypted_bytes();
         if pieces.iter().map(|piece| piece.len()).sum::<usize>() < encrypted_bytes {
             return Err(io::Error::other("a write left out bytes that the one before had offered"));
         }
