@@ -4,6 +4,7 @@
 //! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found at its port.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use crate::directory::{Directory, Error, JobRecord, Jobs};
@@ -48,6 +49,8 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
 }
 
 /// What the lenders and its agent's port show of a job. `None` if there are lenders, and nobody answers.
+///
+/// Any sign of running outranks one of a stop: an agent can be stopped by itself.
 pub fn presence(
     job: &JobRecord,
     caller: &mut Caller,
@@ -57,11 +60,14 @@ pub fn presence(
     // The lenders' leases may have lapsed with the job's.
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
     let (reports, agent) = (|| answers.iter().flatten(), caller.call(job.id, job.agent_address));
-    Ok(if agent != Presence::Unknown {
-        Some(agent)
-    } else if reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id)) {
+    let is_heard = reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id));
+    let is_connected = reports().any(|report| report.connected.contains(&job.id));
+    // Lenders of another release cannot be asked, but they still take the notice of an exit from etcd.
+    let may_be_connected = answers.iter().any(|it| it.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported))
+        && reports().next().is_none();
+    Ok(if agent == Presence::Running || is_heard {
         Some(Presence::Running)
-    } else if reports().any(|report| report.connected.contains(&job.id)) {
+    } else if agent == Presence::Stopped || is_connected || may_be_connected {
         Some(Presence::Stopped)
     } else {
         (answers.is_empty() || reports().next().is_some()).then_some(Presence::Unknown)

@@ -54,6 +54,23 @@ fn wait_for_state(watch: &mut JobWatch, job: JobId, state: JobState) {
 }
 
 #[test]
+fn a_job_that_starts_as_etcd_returns_waits_for_the_lenders_to_register_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let etcd = LocalEtcd::start(folder.path()).unwrap();
+    let directory = Directory::new(etcd.cluster(), secret()).unwrap();
+    drop(directory.register_lender(&lender(1, 7400)).unwrap());
+    while !directory.members().unwrap().is_empty() {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    std::thread::scope(|scope| {
+        let members = scope.spawn(|| farside_cluster::admission::settled_members(&directory).unwrap());
+        std::thread::sleep(Duration::from_millis(300));
+        let _back = directory.register_lender(&lender(1, 7400)).unwrap();
+        assert_eq!(members.join().unwrap(), [lender(1, 7400).member]);
+    });
+}
+
+#[test]
 fn watchers_see_lenders_join_drain_and_restart() {
     let folder = tempfile::tempdir().unwrap();
     let etcd = LocalEtcd::start(folder.path()).unwrap();

@@ -71,7 +71,7 @@ pub fn run(options: &Options) -> Result<()> {
             }
             Some(Presence::Stopped) if job.name == wanted => {
                 bail!(
-                    "{wanted} is still connected, and may only be suspended. To take its memory all the same, give its id, {}",
+                    "{wanted} may still be connected, and only suspended. To take its memory all the same, give its id, {}",
                     job.id
                 )
             }

@@ -54,6 +54,21 @@ pub enum Turn {
     Wait(String),
 }
 
+/// The members with which a job is to start. Just after an outage of etcd, it waits a little for those that are registering again.
+pub fn settled_members(directory: &Directory) -> Result<Vec<Member>, Error> {
+    const PAUSE: Duration = Duration::from_millis(100);
+    let began = Instant::now();
+    loop {
+        let (members, is_any_missing) = directory.members_and_gaps()?;
+        // The first lender to return leaves the mark before it registers.
+        let are_more_coming = is_any_missing && (members.is_empty() || directory.is_settling()?);
+        if !are_more_coming || began.elapsed() >= LONGEST_SETTLING || directory.is_overdue() {
+            return Ok(members);
+        }
+        std::thread::sleep(PAUSE);
+    }
+}
+
 /// Refuses a job that would wait for ever.
 pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
     check_quota(job, directory.quota_entries().map_err(cluster::with_cure)?.remove(&job.owner).transpose()?)?;

@@ -73,10 +73,23 @@ impl Directory {
         *current = deadline.map(|at| (at, current.map_or(LEAST_CALL_TIME, |(_, least)| least)));
     }
 
+    /// Whether that deadline has passed.
+    pub fn is_overdue(&self) -> bool {
+        self.deadline.lock().unwrap_or_else(PoisonError::into_inner).is_some_and(|(at, _)| Instant::now() >= at)
+    }
+
     /// The lenders that hold their leases now.
     pub fn members(&self) -> Result<Vec<Member>, Error> {
-        let lenders = self.lenders()?;
-        Ok(lenders.roster.into_iter().map(|each| each.member).filter(|each| lenders.alive.contains(&each.id)).collect())
+        Ok(self.members_and_gaps()?.0)
+    }
+
+    /// Those, and whether any other is in the roster or among the [holders](Self::holders).
+    pub fn members_and_gaps(&self) -> Result<(Vec<Member>, bool), Error> {
+        let (Lenders { roster, alive }, entries) = self.lenders()?;
+        let is_any_missing =
+            roster.len() > alive.len() || holders::parse(&entries).keys().any(|holder| !alive.contains(holder));
+        let members = roster.into_iter().map(|each| each.member).filter(|each| alive.contains(&each.id));
+        Ok((members.collect(), is_any_missing))
     }
 
     /// Those, as they will be once they have shrunk as they were ordered to.
@@ -90,7 +103,7 @@ impl Directory {
 
     /// Every lender that has joined and not left in good order, dead ones included, by address.
     pub fn roster(&self) -> Result<Vec<LenderRecord>, Error> {
-        Ok(self.lenders()?.roster)
+        Ok(self.lenders()?.0.roster)
     }
 
     /// The host of each lender that has joined and has not been struck off, whether or not the roster still has it.
@@ -343,11 +356,12 @@ impl Directory {
         })
     }
 
-    fn lenders(&self) -> Result<Lenders, Error> {
+    fn lenders(&self) -> Result<(Lenders, Entries), Error> {
         let (secret, listing) = (&self.connection.secret, self.get(records::LENDERS)?);
-        let lenders = Lenders::parse(&records::entries(secret, &listing));
+        let entries = records::entries(secret, &listing);
+        let lenders = Lenders::parse(&entries);
         let stranger = lenders.roster.is_empty().then(|| records::parse_strangers(secret, &listing).into_keys().next());
-        stranger.flatten().map_or(Ok(lenders), |address| Err(Error::WrongSecret(address)))
+        stranger.flatten().map_or(Ok((lenders, entries)), |address| Err(Error::WrongSecret(address)))
     }
 
     /// Stores a value with its signature, for a `time` or for good.

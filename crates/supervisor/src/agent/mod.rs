@@ -373,7 +373,7 @@ impl Agent {
     /// Checks the cluster, and takes out the job's lease. Also returns the jobs that it is to replace.
     fn admit(&mut self, link: &Link, process: &OwnedFd) -> Result<(Listing, Vec<JobRecord>)> {
         self.open_metrics(self.request.record.replaces.is_some())?;
-        let members = self.directory.members().map_err(cluster::with_cure)?;
+        let members = admission::settled_members(&self.directory).map_err(cluster::with_cure)?;
         reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
         self.listen(&members, None);

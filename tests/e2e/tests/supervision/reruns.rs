@@ -300,6 +300,19 @@ fn a_forgotten_job_ends_when_it_wakes_although_it_has_no_far_memory() {
 }
 
 #[test]
+fn a_job_that_lenders_hear_is_not_forgotten_although_its_agent_is_stopped() {
+    let cluster = Cluster::start(2, "128MiB");
+    let mut job = Ledger::filled(&cluster, &NIGHTLY[1..2]);
+    let (id, agent, directory) = (cluster.status().jobs.remove(0).id, cluster.agents()[0], cluster.directory());
+    signal(agent, Signal::STOP);
+    wait_until("its lease to lapse", || directory.jobs().is_ok_and(|jobs| jobs.leased.is_empty()));
+    let forgetting = cluster.farside(&["cancel", "--forget", &id]).finish();
+    signal(agent, Signal::CONT);
+    forgetting.failure(1, &["is alive"]);
+    job.run(&["check"]);
+}
+
+#[test]
 fn a_rerun_takes_over_the_port_of_its_metrics() {
     let cluster = Cluster::start(2, "64MiB");
     let address = SocketAddr::new(cluster.address(0).ip(), 9100);
