@@ -5,8 +5,6 @@ use std::cell::{Cell, RefCell};
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 
-use farside_wire::MAX_PAYLOAD_BYTES;
-
 /// Sizes are powers of two plus this, so that a round payload fits together with its framing.
 const FRAMING_BYTES: usize = 128;
 const SMALLEST_BYTES: usize = 128;
@@ -14,18 +12,12 @@ const SMALLEST_BYTES: usize = 128;
 pub const USUAL_BUFFER_BYTES: usize = 160 << 20;
 /// Room for a few of the largest frames.
 pub const LEAST_BUFFER_BYTES: usize = 40 << 20;
-/// Twice the largest frame, which may be begun just below [`Limits::crowded_bytes`].
-const MARGIN_BYTES: usize = 4 * MAX_PAYLOAD_BYTES;
 
 pub(crate) struct Limits {
     /// When connections hold more than this, those that have stood still the longest are closed.
     pub held_bytes: usize,
-    /// Above this no further write is begun while those that hold the buffers are moving. Otherwise each newcomer would
-    /// displace a write that is half received, and on a slow link none would ever be complete.
-    pub crowded_bytes: usize,
-    /// While relays hold more than this, none begins a further write. Otherwise two lenders could fill up with writes that
-    /// wait to be passed on to each other.
-    pub relay_bytes: usize,
+    /// The part of that which [large writes](crate::serve::intake) may take. The rest is always left for replies and small requests.
+    pub write_bytes: usize,
     /// Unused buffers beyond this are given back to the system.
     spare_bytes: usize,
 }
@@ -43,8 +35,7 @@ impl Buffers {
     pub fn new(total_bytes: usize) -> Self {
         let spare_bytes = total_bytes.max(LEAST_BUFFER_BYTES) / 5;
         let held_bytes = 4 * spare_bytes;
-        let crowded_bytes = held_bytes - MARGIN_BYTES;
-        let limits = Limits { held_bytes, crowded_bytes, relay_bytes: crowded_bytes / 5 * 4, spare_bytes };
+        let limits = Limits { held_bytes, write_bytes: held_bytes / 4 * 3, spare_bytes };
         Self { limits, spare: RefCell::default(), spare_bytes: Cell::new(0), held_bytes: Cell::new(0) }
     }
 
@@ -63,6 +54,11 @@ impl Buffers {
         let mut buffer = self.take(bytes.len());
         buffer.copy_from_slice(bytes);
         buffer
+    }
+
+    /// Whether so many are in use that connections should take as little as they can.
+    pub fn are_short(&self) -> bool {
+        self.held_bytes() >= self.limits.held_bytes / 2
     }
 
     /// The size of the buffers in use.

@@ -18,15 +18,20 @@ use crate::mailbox::{ConnectionId, Letter};
 use crate::repair::gossip::Word;
 use crate::serve::buffers::Buffers;
 use crate::serve::inbox::Inbox;
+use crate::serve::intake::Writer;
 use crate::serve::outbox::Outbox;
 use crate::serve::relay::Relay;
 use crate::serve::scheduler::Queue;
-use crate::serve::service::{Service, Turn};
+use crate::serve::service::{SHORT_BATCH_BYTES, Service, Turn, WriteRoom};
 use crate::state::{State, Tally};
 use crate::{repair::pull, repair::reach, repair::rounds};
 
 /// How long a connection that belongs to no job may stay; or be idle, if it is a caretaker's.
 const VISIT_LIMIT: Duration = Duration::from_secs(30);
+/// A connection that has had nothing to do for this long is not moving.
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// The same for a relay whose tail takes no more. That may have postponed the write, and if it is lost, the job hangs up sooner.
+const RELAY_STALLED_AFTER: Duration = Duration::from_secs(10);
 /// A command takes about as long as copying this many bytes.
 const COMMAND_WORK_BYTES: usize = 4 << 10;
 /// Of [gossip](crate::repair::gossip).
@@ -54,6 +59,8 @@ pub(crate) struct Connection {
     pub outbox: Outbox,
     /// It is waiting in the scheduler.
     pub is_queued: bool,
+    /// Its last turn has ended because its replies must leave first.
+    pub is_held_up: bool,
     /// When bytes last came or went.
     pub moved_at: Instant,
     /// When all that it has received will have crossed a limited link. No later reply may leave before that.
@@ -86,6 +93,7 @@ impl Connection {
             inbox,
             outbox,
             is_queued: false,
+            is_held_up: false,
             moved_at: now,
             crossed_at: now,
             job_link: None,
@@ -126,7 +134,7 @@ impl Connection {
     }
 
     /// Whether it is waiting for a turn, or for its relay's tail, and not for its client.
-    pub fn waits_for_lenders(&self) -> bool {
+    fn waits_for_lenders(&self) -> bool {
         let is_behind = |relay: &Relay| !relay.releases(self.inbox.bytes().len());
         self.is_queued || matches!(&self.phase, Phase::Data(service) if service.relay.as_deref().is_some_and(is_behind))
     }
@@ -135,9 +143,21 @@ impl Connection {
         matches!(self.queue(), Queue::Data(_, Class::WriteBack))
     }
 
-    /// Whether its next turn may take a buffer for a whole write.
-    pub fn may_begin_write(&self) -> bool {
-        self.is_for_writes() && !self.inbox.is_large() && self.inbox.is_readable()
+    /// `None` unless it is for writes.
+    pub fn writer(&self) -> Option<Writer> {
+        let Queue::Data(job, Class::WriteBack) = self.queue() else { return None };
+        Some(Writer { id: self.id, job, is_relay: self.is_relay() })
+    }
+
+    /// Whether it holds a buffer for a large write.
+    pub fn is_receiving_a_write(&self) -> bool {
+        self.is_for_writes() && self.inbox.is_large()
+    }
+
+    /// Whether it has stood still for so long that it may be closed for its buffers.
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        let patience = if self.waits_for_lenders() { RELAY_STALLED_AFTER } else { STALLED_AFTER };
+        !self.is_queued && now > self.moved_at + patience
     }
 
     /// Whether its output is a scrap of a reply that its next turn will add to, and so is not worth a system call.
@@ -163,6 +183,11 @@ impl Connection {
     /// Works until the turn is spent. False if the connection has to wait for its socket before it can do more.
     pub fn take_turn(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
         let result = self.work(turn);
+        // The rest of a write that has hardly begun may be postponed at the lender that relays it. It must take no room meanwhile.
+        let has_hardly_begun = self.inbox.bytes().len() <= 2 * SHORT_BATCH_BYTES && !self.inbox.is_readable();
+        if turn.write_room != WriteRoom::Plenty && self.is_receiving_a_write() && has_hardly_begun {
+            self.inbox.shrink(turn.buffers);
+        }
         // On a full link many writes arrive side by side for seconds. Without them the lender would seem to move nothing meanwhile.
         self.count_arriving(if self.is_for_writes() { self.inbox.bytes().len() as u64 } else { 0 }, turn.tally());
         result
@@ -177,7 +202,8 @@ impl Connection {
     fn work(&mut self, turn: &mut Turn<'_>) -> io::Result<bool> {
         while turn.work_bytes > 0 {
             let is_applying = matches!(&self.phase, Phase::Data(service) if service.is_applying());
-            if self.outbox.is_full() && !is_applying {
+            self.is_held_up = self.outbox.is_full() || (self.outbox.is_blocked() && turn.buffers.are_short());
+            if self.is_held_up && !is_applying {
                 return Ok(false);
             }
             let has_worked = match &mut self.phase {

@@ -40,11 +40,6 @@ impl Inbox {
         self.readable_since.is_some()
     }
 
-    /// Since when unread bytes may have been in the socket.
-    pub fn readable_since(&self) -> Instant {
-        self.readable_since.unwrap_or(self.arrived_at)
-    }
-
     /// Whether it has made room for a frame that is larger than a batch.
     pub fn is_large(&self) -> bool {
         self.held_bytes() > BATCH_BYTES
@@ -61,6 +56,19 @@ impl Inbox {
     /// When the newest bytes reached the lender, at the earliest.
     pub fn arrived_at(&self) -> Instant {
         self.arrived_at
+    }
+
+    /// Whether its buffer can take the whole of a front frame of this size.
+    pub fn has_room_for(&self, frame_bytes: usize) -> bool {
+        self.start + frame_bytes <= self.held_bytes()
+    }
+
+    /// Keeps only as much of its buffer as it has filled.
+    pub fn shrink(&mut self, buffers: &Rc<Buffers>) {
+        if self.end - self.start < self.held_bytes() {
+            self.buffer = Some(buffers.copy(self.bytes()));
+            (self.start, self.end) = (0, self.end - self.start);
+        }
     }
 
     pub fn consume(&mut self, bytes: usize) {

@@ -4,6 +4,7 @@ pub mod buffers;
 pub mod connection;
 pub mod credits;
 pub mod inbox;
+pub mod intake;
 pub mod outbox;
 pub mod packed_write;
 pub mod packer;

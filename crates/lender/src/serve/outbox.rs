@@ -40,6 +40,11 @@ impl Outbox {
         self.is_blocked = false;
     }
 
+    /// Whether its socket takes no more for now.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pieces.is_empty()
     }

@@ -34,6 +34,21 @@ const ITEM_WORK_BYTES: usize = 32;
 /// Likewise for decoding and answering a request.
 const REQUEST_WORK_BYTES: usize = 1024;
 
+/// What is read of a frame of unknown size while buffers are short: enough for a page and its framing.
+pub(crate) const SHORT_BATCH_BYTES: usize = 2 * PAGE_BYTES;
+
+/// Whether a turn may take a buffer for a large write. See [`crate::serve::intake`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteRoom {
+    /// Nobody waits for any.
+    Plenty,
+    /// For the write that was postponed.
+    ForOne,
+    Lacking,
+    /// It is lacking, and the turn has ended for that reason.
+    Wanted,
+}
+
 /// What a worker lends to a connection for one turn.
 pub(crate) struct Turn<'a> {
     pub state: &'a Arc<State>,
@@ -49,6 +64,7 @@ pub(crate) struct Turn<'a> {
     pub work_bytes: usize,
     /// How much of a stream of frames may be received with one call.
     pub batch_bytes: usize,
+    pub write_room: WriteRoom,
     pub received_bytes: usize,
     pub relayed_bytes: usize,
 }
@@ -241,7 +257,21 @@ fn store(permit: &WritePermit<Region>, shape: &Shape, body: &Body<'_>, items: Ra
 }
 
 fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
-    let room_bytes = if frame_bytes > PAGE_BYTES { turn.batch_bytes } else { BATCH_BYTES };
+    let mut room_bytes = if frame_bytes > PAGE_BYTES { turn.batch_bytes } else { BATCH_BYTES };
+    if turn.write_room != WriteRoom::Plenty || turn.buffers.are_short() {
+        room_bytes = SHORT_BATCH_BYTES;
+    }
+    if frame_bytes + HEADER_BYTES > BATCH_BYTES && inbox.is_readable() && !inbox.has_room_for(frame_bytes) {
+        match turn.write_room {
+            WriteRoom::Plenty => {}
+            WriteRoom::ForOne => turn.write_room = WriteRoom::Lacking,
+            WriteRoom::Lacking | WriteRoom::Wanted => {
+                inbox.shrink(turn.buffers);
+                turn.write_room = WriteRoom::Wanted;
+                return Ok(false);
+            }
+        }
+    }
     let bytes = inbox.fill(socket, turn.buffers, frame_bytes, room_bytes, turn.work_bytes + BATCH_BYTES)?;
     turn.received_bytes += bytes;
     // Small requests are served in the turn in which they arrive.

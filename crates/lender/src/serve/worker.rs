@@ -21,13 +21,14 @@ use slab::Slab;
 
 use crate::mailbox::{ConnectionId, Letter};
 use crate::serve::buffers::Buffers;
-use crate::serve::connection::Connection;
+use crate::serve::connection::{Connection, STALLED_AFTER};
 use crate::serve::credits::Credits;
 use crate::serve::inbox::BATCH_BYTES;
+use crate::serve::intake::Intake;
 use crate::serve::packer::Packer;
 use crate::serve::polling::{Polling, preemptions};
 use crate::serve::scheduler::{Queue, Scheduler};
-use crate::serve::service::Turn;
+use crate::serve::service::{Turn, WriteRoom};
 use crate::serve::tempo::Tempo;
 use crate::slowest::{Saturation, Usage};
 use crate::state::State;
@@ -50,10 +51,12 @@ const MAX_WINDOW_PROBE_PAUSE: Duration = Duration::from_secs(120 + 120 / 8);
 const _: () = assert!(MAX_SILENCE.as_secs() > MAX_WINDOW_PROBE_PAUSE.as_secs());
 /// Measuring a connection's silence is a system call, so each sweep does that for one connection in this many.
 const SWEEPS_PER_SILENCE_CHECK: usize = 16;
-/// A connection that has had nothing to do for this long is not moving.
-const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// How often a worker that has postponed writes looks for stalled ones, and tells jobs how long those wait.
+const INTAKE_PERIOD: Duration = Duration::from_millis(50);
 /// A connection that has been idle for this long may be closed when descriptors are short.
 const IDLE_AFTER: Duration = Duration::from_millis(10);
+/// While buffers are short, a reply is made in pieces of this size. One that a full socket does not take stays in a buffer.
+const SHORT_REPLY_BYTES: usize = 32 << 10;
 const WARNING_PERIOD: Duration = Duration::from_secs(60);
 /// Only this many of the lender's newest connections may still be without a job. The workers get equal shares.
 const MAX_STRANGERS: usize = 4096;
@@ -75,17 +78,6 @@ pub(crate) fn spawn(state: Arc<State>, index: usize, listener: Option<TcpListene
     thread.spawn(move || Worker::new(state, index, epoll, listener).run())
 }
 
-/// Whether a relay may begin a write.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RelayRoom {
-    Enough,
-    /// Not before others are done, and some of those are moving.
-    Coming,
-    /// It may never come. The relay is closed, and its job sends both copies itself. That is the last resort, as it
-    /// takes a fence, after which every write to the slab that was on its way must be sent again.
-    Stuck,
-}
-
 struct Worker {
     state: Arc<State>,
     index: usize,
@@ -96,8 +88,10 @@ struct Worker {
     connections: Slab<Connection>,
     newest: VecDeque<ConnectionId>,
     scheduler: Scheduler<ConnectionId>,
-    /// Connections whose writes wait for buffers. They count as queued.
-    postponed: VecDeque<ConnectionId>,
+    intake: Intake,
+    review_intake_at: Instant,
+    /// Some write has moved since the intake's last review.
+    has_written: bool,
     /// When connections have output to send.
     departures: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
     credits: Credits,
@@ -122,13 +116,17 @@ impl Worker {
     fn new(state: Arc<State>, index: usize, epoll: OwnedFd, listener: Option<TcpListener>) -> Self {
         let now = Instant::now();
         let tempo = Tempo::new(state.config.bandwidth_bytes_per_s);
+        let buffers = Rc::new(Buffers::new(state.config.buffer_bytes));
         Self {
             polling: Polling::new(tempo.poll_after_request, now),
             saturation: Saturation::new(now),
             watched: None,
             link_wait: Duration::ZERO,
             tempo,
-            buffers: Rc::new(Buffers::new(state.config.buffer_bytes)),
+            intake: Intake::new(buffers.limits.write_bytes),
+            review_intake_at: now,
+            has_written: false,
+            buffers,
             state,
             index,
             epoll,
@@ -138,7 +136,6 @@ impl Worker {
             connections: Slab::new(),
             newest: VecDeque::new(),
             scheduler: Scheduler::new(),
-            postponed: VecDeque::new(),
             departures: BinaryHeap::new(),
             credits: Credits::default(),
             packer: Packer::default(),
@@ -171,6 +168,9 @@ impl Worker {
                 self.handle_event(event.data.u64(), event.flags, since);
             }
             self.send_due();
+            if self.intake.has_postponed() && self.now >= self.review_intake_at {
+                self.review_intake();
+            }
             sleep = if self.give_turn() { Duration::ZERO } else { self.idle() };
             if self.now >= self.sweep_at {
                 self.sweep();
@@ -340,29 +340,27 @@ impl Worker {
     fn give_turn(&mut self) -> bool {
         let started_at = self.now;
         let is_open = |class| Self::closed_until(&self.state, class, started_at).is_none();
-        let resumable = if is_open(Class::WriteBack) { self.resumable() } else { None };
-        let resumed = resumable.and_then(|place| self.postponed.remove(place));
+        let resumed = if is_open(Class::WriteBack) { self.intake.resume() } else { None };
         let popped = || self.scheduler.pop(is_open).map(|(id, queue)| (id, Some(queue)));
         let Some((id, queue)) = resumed.map(|id| (id, None)).or_else(popped) else { return false };
-        if let Some(writer) = find(&mut self.connections, id).filter(|connection| connection.may_begin_write()) {
-            let room = if writer.is_relay() { self.relay_room() } else { RelayRoom::Enough };
-            if room == RelayRoom::Stuck {
-                self.close(id);
-                return true;
-            }
-            if room == RelayRoom::Coming || self.is_crowded() {
-                self.postponed.push_back(id);
-                return true;
-            }
-        }
         let Some(connection) = find(&mut self.connections, id) else { return true };
-        connection.is_queued = false;
+        // One that is resumed may be in the scheduler as well.
+        connection.is_queued &= resumed.is_some();
+        let write_room = match connection.writer() {
+            Some(_) if resumed.is_some() => WriteRoom::ForOne,
+            Some(writer) if !self.intake.is_open_to(writer) => WriteRoom::Lacking,
+            _ => WriteRoom::Plenty,
+        };
         self.credits.handle_time(started_at - self.started_at);
         let queue = queue.unwrap_or(connection.queue());
         let is_lone_writer =
             matches!(connection.queue(), Queue::Data(job, Class::WriteBack) if self.credits.is_alone(job));
-        let has_buffers = self.buffers.held_bytes() < self.buffers.limits.relay_bytes / 4;
+        let has_buffers = self.buffers.held_bytes() < self.buffers.limits.write_bytes / 4;
         let bulk_bytes = self.tempo.bulk_turn_bytes(started_at).filter(|_| is_lone_writer && has_buffers);
+        let mut work_bytes = bulk_bytes.unwrap_or_else(|| self.tempo.turn_bytes(queue));
+        if self.buffers.are_short() && !connection.is_for_writes() {
+            work_bytes = work_bytes.min(SHORT_REPLY_BYTES);
+        }
         let mut turn = Turn {
             state: &self.state,
             worker: self.index,
@@ -371,9 +369,10 @@ impl Worker {
             packer: &mut self.packer,
             uptime: started_at - self.started_at,
             started_at,
-            work_bytes: bulk_bytes.unwrap_or_else(|| self.tempo.turn_bytes(queue)),
+            work_bytes,
             batch_bytes: bulk_bytes.map_or(BATCH_BYTES, |bytes| bytes / 2),
             tempo: &mut self.tempo,
+            write_room,
             received_bytes: 0,
             relayed_bytes: 0,
         };
@@ -382,12 +381,15 @@ impl Worker {
         if let Some(relay) = connection.relay().filter(|_| !had_relay) {
             result = watch(&self.epoll, &relay.socket, id.slot as u64 | RELAY).and(result);
         }
-        let Turn { received_bytes, relayed_bytes, .. } = turn;
+        let Turn { received_bytes, relayed_bytes, write_room, .. } = turn;
         self.now = Instant::now();
         self.count_busy(started_at);
         let Some(connection) = find(&mut self.connections, id) else { return true };
         if received_bytes > 0 {
             connection.handle_received(received_bytes, &self.state, self.now);
+        }
+        if relayed_bytes > 0 {
+            connection.moved_at = self.now;
         }
         connection.crossed_at = connection.crossed_at.max(self.state.outbound.carry(relayed_bytes, self.now));
         let has_written = received_bytes > 0 && connection.is_for_writes();
@@ -395,8 +397,12 @@ impl Worker {
         if !(has_written && received_bytes >= BATCH_BYTES / 2) {
             self.polling.handle_turn(connection.queue(), self.now, preemptions);
         }
-        if has_written {
-            self.note_postponed();
+        self.has_written |= has_written;
+        if let Some(writer) = connection.writer() {
+            self.intake.set_held(writer, if connection.inbox.is_large() { connection.inbox.held_bytes() } else { 0 });
+            if write_room == WriteRoom::Wanted {
+                self.intake.postpone(writer, self.now);
+            }
         }
         match result {
             Ok(true) => self.enqueue(id),
@@ -410,13 +416,22 @@ impl Worker {
         true
     }
 
-    /// While the writes that hold the buffers move, so do those that are queued behind them. Their jobs must hear of that.
-    fn note_postponed(&mut self) {
-        while let Some(&id) = self.postponed.front() {
-            if let Some(oldest) = find(&mut self.connections, id) {
-                return self.state.slowest.note(oldest.moved_at.max(oldest.inbox.readable_since()), self.now);
-            }
-            self.postponed.pop_front();
+    /// Sees to it that postponed writes get room in the end, and that their jobs wait for that.
+    fn review_intake(&mut self) {
+        self.review_intake_at = self.now + INTAKE_PERIOD;
+        // While the writes that hold the buffers move, so do those behind them.
+        if std::mem::take(&mut self.has_written)
+            && let Some(since) = self.intake.postponed_since()
+        {
+            self.state.slowest.note(since, self.now);
+        }
+        let stalled_since = |id: ConnectionId| {
+            let holder = &self.connections[id.slot];
+            holder.is_stalled(self.now).then_some(holder.moved_at)
+        };
+        if let Some(id) = self.intake.in_the_way(stalled_since) {
+            self.shed_one(id, "its write has stalled like most others, and buffers are short");
+            self.review_intake_at = self.now;
         }
     }
 
@@ -440,7 +455,7 @@ impl Worker {
 
     fn send(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.connections, id) else { return };
-        let was_full = connection.outbox.is_full();
+        let was_held_up = connection.is_held_up;
         match connection.outbox.send(&mut connection.socket, self.now) {
             Ok(false) => {}
             Ok(true) if !connection.is_finished() => {
@@ -448,7 +463,7 @@ impl Worker {
                 connection.moved_at = self.now;
                 self.watched.get_or_insert((id, self.now));
                 self.count_busy(started_at);
-                if was_full {
+                if was_held_up {
                     self.enqueue(id);
                 }
             }
@@ -464,11 +479,16 @@ impl Worker {
     /// Uses a moment without work, and returns how long the worker may sleep.
     fn idle(&mut self) -> Duration {
         let waiting = Class::ALL.into_iter().filter(|&class| {
-            self.scheduler.is_waiting(class) || (class == Class::WriteBack && self.resumable().is_some())
+            self.scheduler.is_waiting(class) || (class == Class::WriteBack && self.intake.can_resume())
         });
         let openings = waiting.map(|class| Self::closed_until(&self.state, class, self.now).unwrap_or(self.now));
         let departure = self.departures.peek().map(|Reverse((due, _))| *due);
-        let sleep = openings.chain(departure).fold(self.sweep_at, Instant::min).saturating_duration_since(self.now);
+        let review = self.intake.has_postponed().then_some(self.review_intake_at);
+        let sleep = openings
+            .chain(departure)
+            .chain(review)
+            .fold(self.sweep_at, Instant::min)
+            .saturating_duration_since(self.now);
         if sleep.is_zero() || sleep < SHORTEST_SLEEP.min(self.tempo.poll_after_request) {
             // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work.
             return if sleep.is_zero() || self.polling.pass_a_moment(self.now) { Duration::ZERO } else { sleep };
@@ -477,40 +497,6 @@ impl Worker {
             return Duration::ZERO;
         }
         if self.polling.pause(self.now) { Duration::ZERO } else { sleep }
-    }
-
-    /// The place of the oldest postponed connection that need not wait any longer.
-    fn resumable(&self) -> Option<usize> {
-        if self.postponed.is_empty() || self.is_crowded() {
-            return None;
-        }
-        let relays_wait = self.relay_room() == RelayRoom::Coming;
-        let is_relay =
-            |id: &ConnectionId| self.connections.get(id.slot).is_some_and(|it| it.id == *id && it.is_relay());
-        self.postponed.iter().position(|id| !(relays_wait && is_relay(id)))
-    }
-
-    fn relay_room(&self) -> RelayRoom {
-        let relays = || self.holders().filter(|holder| holder.is_relay() && holder.inbox.is_large());
-        if self.buffers.held_bytes() <= self.buffers.limits.relay_bytes
-            || relays().map(|relay| relay.inbox.held_bytes()).sum::<usize>() <= self.buffers.limits.relay_bytes
-        {
-            RelayRoom::Enough
-        } else if relays().any(|relay| relay.is_queued || self.now <= relay.moved_at + STALLED_AFTER) {
-            RelayRoom::Coming
-        } else {
-            RelayRoom::Stuck
-        }
-    }
-
-    /// Whether buffers are short, and will come free by themselves.
-    fn is_crowded(&self) -> bool {
-        let is_stalled =
-            |holder: &Connection| !holder.waits_for_lenders() && self.now > holder.moved_at + STALLED_AFTER;
-        // One write may always begin, or a flood of reads could starve them all.
-        self.buffers.held_bytes() > self.buffers.limits.crowded_bytes
-            && self.holders().any(|holder| holder.is_for_writes() && holder.inbox.is_large())
-            && !self.holders().any(|holder| holder.queue() != Queue::Control && is_stalled(holder))
     }
 
     fn holders(&self) -> impl Iterator<Item = &Connection> {
@@ -522,7 +508,12 @@ impl Worker {
         while self.buffers.held_bytes() > self.buffers.limits.held_bytes {
             // A session goes last: it holds little, and its job would come to suspect this lender.
             let is_session = |it: &Connection| it.queue() == Queue::Control && it.job().is_some();
-            let stalled = self.holders().min_by_key(|it| (is_session(it), it.waits_for_lenders(), it.moved_at));
+            // A write is dearer to repeat than a read. The intake bounds the large ones, but not thousands of small ones.
+            let writers = self.holders().filter(|it| it.is_for_writes());
+            let writes_bytes: usize = writers.map(|it| it.inbox.held_bytes() + it.outbox.unsent_bytes()).sum();
+            let spares_writes = writes_bytes <= self.buffers.limits.held_bytes / 8 * 7;
+            let is_spared = |it: &Connection| spares_writes && it.is_for_writes();
+            let stalled = self.holders().min_by_key(|it| (is_session(it), is_spared(it), it.is_queued, it.moved_at));
             let Some(stalled) = stalled else { return };
             self.shed_one(stalled.id, "it has stood still the longest, and buffers are short");
         }
@@ -557,7 +548,10 @@ impl Worker {
     }
 
     fn close(&mut self, id: ConnectionId) {
-        if find(&mut self.connections, id).is_some() {
+        if let Some(connection) = find(&mut self.connections, id) {
+            if let Some(writer) = connection.writer() {
+                self.intake.forget(writer);
+            }
             self.connections.remove(id.slot).close(&self.state, &self.buffers);
             self.state.tallies[self.index].closed_connections.add(1);
         }

@@ -3,5 +3,6 @@
 mod client;
 mod link;
 mod packed;
+mod storm;
 mod strangers;
 mod vanished;

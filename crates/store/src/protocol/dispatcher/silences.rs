@@ -2,7 +2,7 @@
 
 use super::links::{LATE_DIVISOR, Silence};
 use super::{Class, Dispatcher, LinkId, Notice, Payload, Pending, Slab, SlabId};
-use crate::protocol::view::Copies;
+use crate::protocol::view::{Copies, Peer};
 
 impl<P: Payload> Dispatcher<P> {
     pub(super) fn judge_silences(&mut self) {
@@ -78,7 +78,12 @@ impl<P: Payload> Dispatcher<P> {
             && self
                 .copies_awaited(link)
                 .iter()
-                .all(|copies| copies.iter().any(|&peer| peer != link.peer && self.lenders.is_well(peer, self.now)))
+                .all(|copies| copies.iter().any(|&peer| peer != link.peer && self.is_prompt(peer)))
+    }
+
+    /// Whether the lender is well, and does not itself say that requests take it long. In a storm all do.
+    fn is_prompt(&self, peer: Peer) -> bool {
+        self.lenders.is_well(peer, self.now) && self.lenders.contact(peer).slowest_request.is_zero()
     }
 }
 
@@ -89,7 +94,7 @@ mod tests {
 
     use farside_wire::{Epoch, JobId, LenderId, Secret};
 
-    use super::super::{Config, Contact, Part, Peer, Reply, Route, Status, View, Writing};
+    use super::super::{Config, Contact, Part, Reply, Route, Status, View, Writing};
     use super::*;
 
     struct Read;
