@@ -1,4 +1,4 @@
-//! Repairs and drains for a job that is silent: suspended, cut off, or dead.
+//! Repairs, drains and moves to a second rack, for a heap whose process is silent: suspended, cut off, or gone.
 //!
 //! Each lender has a caretaker. While it keeps anything for a job that sends it no commands, it asks other lenders
 //! what they have of that job. As long as that shows all in order, it asks only its *circle*: its partners, and the lenders that share

@@ -2,6 +2,8 @@
 //!
 //! It sees to its own copy and its own promises. If its copy is the slab's *leader*, it also orders clones and standbys. The newest
 //! copies are the ones that count: an older one may be as good, but only the job knows.
+//!
+//! Two copies in one rack are parted by a clone in another. One of the two is then surplus, and goes as any such copy does.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,7 +109,7 @@ pub(super) struct Planner<'a> {
     pub tasks: Vec<(LenderId, Task)>,
     /// Whether somebody is waiting for the next round.
     pub is_busy: bool,
-    /// Whether a slab lacks a copy or a standby that a lender which was not asked might have, or have room for.
+    /// Whether a slab lacks a copy, a standby or a second rack that a lender which was not asked might have, or have room for.
     pub is_lacking: bool,
 }
 
@@ -156,6 +158,9 @@ impl<'a> Planner<'a> {
         }
         let keepers = self.keepers(newest);
         self.is_lacking |= keepers.len() < 2;
+        if let Some((_, copy)) = led.filter(|_| !is_forfeit) {
+            self.part_copies(copy, seen);
+        }
         match keepers[..] {
             [one, other] => [[one, other], [other, one]].into_iter().for_each(|pair| {
                 self.tend_standby(pair, led.is_some() && !is_forfeit, seen);
@@ -211,8 +216,13 @@ impl<'a> Planner<'a> {
         let (mut open, frozen): (Vec<Holder>, Vec<Holder>) = seen.complete().filter(may_replace).partition(must_freeze);
         open.retain(|holder| !self.is_tended_by_job(holder));
         let keepers = self.keepers(seen.complete().filter(|(_, it)| it.epoch >= epoch));
-        let is_surplus =
-            (keepers.len() == 2 && keepers.iter().all(|&(site, _)| site != self.own)) || self.is_outdated(own, seen);
+        let is_surplus = match keepers[..] {
+            [(one, _), (other, _)] if one != self.own && other != self.own => {
+                // The keepers leave out a marked copy, which may since have become the last outside their rack.
+                self.rack(one) != self.rack(other) || self.rack(one) == self.rack(self.own)
+            }
+            _ => false,
+        } || self.is_outdated(own, seen);
         let is_unwanted = is_surplus || self.owed_bytes > 0;
         if is_unwanted {
             self.owed_bytes = self.owed_bytes.saturating_sub(bytes);
@@ -234,28 +244,59 @@ impl<'a> Planner<'a> {
     }
 
     /// Has the leader's copy cloned until two hosts have one that stays.
-    fn order_clones(&mut self, Held { slab, bytes, epoch, condition, .. }: Held, seen: &Sighting) {
+    fn order_clones(&mut self, own: Held, seen: &Sighting) {
         self.clones += seen.newest().filter(|(_, copy)| copy.condition == Condition::Cloning).count();
         let mut hosts = self.hosts(seen.newest().filter(|(_, copy)| copy.condition != Condition::Marked));
         let mut is_repair = self.hosts(seen.newest()).len() < 2;
         while hosts.len() < 2 && self.clones < MAX_CLONES {
-            let Some((target, claim)) = self.choose_target(bytes, &hosts, is_repair, seen) else { return };
-            if condition == Condition::Open {
-                self.hurry(self.own, Task::Freeze(slab, epoch));
+            let Some((target, claim)) = self.choose_target(own.bytes, &hosts, is_repair, seen) else { return };
+            if !self.order_clone(own, target, claim) {
                 return;
             }
-            let Member { id: source, address, .. } = *self.site().member;
-            let (floor, patience, longest_silence, is_carried) = (epoch, PATIENCE, PATIENCE * SILENCE_FACTOR, false);
-            let pull =
-                Pull { slab, epoch, floor, bytes, source, address, claim, patience, longest_silence, is_carried };
-            self.hurry(target, Task::Clone(pull));
-            self.tried.insert((self.job, slab, self.id(target)));
-            let Site { member, room, .. } = &mut self.sites[target];
-            (room.bytes, room.free_bytes) = (room.bytes.saturating_sub(bytes), room.free_bytes.saturating_sub(bytes));
-            hosts.insert(&member.host);
+            hosts.insert(self.host(target));
             is_repair &= self.host(target) == self.host(self.own);
-            self.clones += 1;
         }
+    }
+
+    /// Has the leader's copy cloned to another rack, if the slab has just two, both in this one. As a job does, it takes only room
+    /// that is not promised.
+    fn part_copies(&mut self, own: Held, seen: &Sighting) {
+        let is_at_rest_here = |(site, copy): Holder| {
+            let is_staying = copy.condition.is_complete() && copy.condition != Condition::Marked;
+            is_staying && self.rack(site) == self.rack(self.own)
+        };
+        if seen.newest().count() != 2 || self.hosts(seen.newest()).len() < 2 || !seen.newest().all(is_at_rest_here) {
+            return;
+        }
+        let is_elsewhere = |site: &usize| self.rack(*site) != self.rack(self.own);
+        let mut targets = Vec::from_iter(self.candidates(own.bytes, seen).filter(is_elsewhere));
+        targets.retain(|&site| !self.sites[site].is_leaving() && self.sites[site].room.bytes >= own.bytes);
+        // Partners are in other racks if there are any. So the circle tells whether asking all lenders could help.
+        self.is_lacking |= (0..self.sites.len()).any(|site| is_elsewhere(&site));
+        let target = targets.into_iter().min_by_key(|&site| {
+            let Site { room, is_partner, .. } = self.sites[site];
+            (room.is_slow, !is_partner, Reverse(room.bytes), self.rng.u32(..))
+        });
+        if let Some(target) = target.filter(|_| self.clones < MAX_CLONES) {
+            self.order_clone(own, target, Claim::Unpromised);
+        }
+    }
+
+    /// False if the leader's copy has to be frozen first, so that the clone waits for the next round.
+    fn order_clone(&mut self, Held { slab, bytes, epoch, condition, .. }: Held, target: usize, claim: Claim) -> bool {
+        if condition == Condition::Open {
+            self.hurry(self.own, Task::Freeze(slab, epoch));
+            return false;
+        }
+        let Member { id: source, address, .. } = *self.site().member;
+        let (floor, patience, longest_silence, is_carried) = (epoch, PATIENCE, PATIENCE * SILENCE_FACTOR, false);
+        let pull = Pull { slab, epoch, floor, bytes, source, address, claim, patience, longest_silence, is_carried };
+        self.hurry(target, Task::Clone(pull));
+        self.tried.insert((self.job, slab, self.id(target)));
+        let room = &mut self.sites[target].room;
+        (room.bytes, room.free_bytes) = (room.bytes.saturating_sub(bytes), room.free_bytes.saturating_sub(bytes));
+        self.clones += 1;
+        true
     }
 
     /// Takes room as the job would: its standby's, or any that is not promised, or as a last resort what is promised to others.

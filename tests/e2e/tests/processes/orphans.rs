@@ -108,6 +108,20 @@ fn a_stopped_parents_snapshot_outlives_the_loss_or_drain_of_each_lender() {
 }
 
 #[test]
+fn an_orphans_copies_leave_a_shared_rack_when_a_second_one_joins() {
+    let mut cluster = Cluster::start(0, "8MiB");
+    let first = [(); 3].map(|()| cluster.add_lender_with(&["--capacity=192MiB", "--rack=first"]));
+    let mut family = Family::start(&cluster, &[], STEP, "exits-after-a-sync");
+    for _ in 0..3 {
+        cluster.add_lender_with(&["--capacity=192MiB", "--rack=second"]);
+    }
+    wait_until("the copies to part", || cluster.farside(&["status"]).success().contains("any one rack"));
+    first.iter().for_each(|&lender| cluster.process(lender).signal(Signal::KILL));
+    assert_eq!([family.ask("check"), family.ask("sync")], [RIGHT, "saved\n"], "{}", family.job.stderr());
+    family.finish();
+}
+
+#[test]
 fn a_steps_heap_goes_with_its_last_child_and_not_before() {
     let cluster = Cluster::start(2, "384MiB");
     let mut family =
