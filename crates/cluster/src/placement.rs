@@ -1,10 +1,10 @@
 //! Whether the lenders in service are on enough hosts, and which failure they survive, in the words that `run`, `status` and `doctor` share.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
 use farside_lender::Report;
-use farside_wire::{Member, Risks, are_two_hosts, twice_bytes};
+use farside_wire::{Member, Risks, are_two_hosts, repairable_bytes};
 use serde::Serialize;
 
 use crate::values::show_size;
@@ -72,6 +72,7 @@ pub struct Tolerance {
 struct Heaps {
     bytes: u64,
     same_rack_bytes: u64,
+    largest_slab_bytes: u64,
 }
 
 impl Tolerance {
@@ -79,7 +80,11 @@ impl Tolerance {
     pub fn assess(serving: &[&Member], reports: &[(&Member, &Report)], risks: Option<Risks>) -> Self {
         let copies = reports.iter().flat_map(|(_, report)| &report.copies);
         let slabs: HashMap<_, _> = copies.map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
-        let heaps = Heaps { bytes: slabs.values().sum(), same_rack_bytes: same_rack_bytes(reports) };
+        let heaps = Heaps {
+            bytes: slabs.values().sum(),
+            same_rack_bytes: same_rack_bytes(reports),
+            largest_slab_bytes: slabs.values().copied().max().unwrap_or(0),
+        };
         let tolerance = Self::of(serving, heaps);
         if tolerance.survives.is_some() && risks != Some(Risks::default()) {
             let weakness = "some data may lack its second copy, or the room for its repair";
@@ -133,31 +138,22 @@ fn weakness(domain: Domain, serving: &[&Member], heaps: Heaps) -> Option<String>
             ));
         } else if heaps.same_rack_bytes > 0 {
             let size = show_size(heaps.same_rack_bytes);
-            return Some(format!(
-                "{size} has both copies in one rack. It moves while its job runs, if another rack has room"
-            ));
+            return Some(format!("{size} has both copies in one rack. It moves when another rack has room"));
         }
     }
-    let mut host_bytes = BTreeMap::<&str, u64>::new();
-    let mut domains = BTreeMap::<String, Vec<&Member>>::new();
-    for &member in serving {
-        *host_bytes.entry(&member.host).or_default() += member.capacity_bytes;
-        domains.entry(domain.of(member)).or_default().push(member);
-    }
-    for (name, lost) in domains {
-        let mut left = host_bytes.clone();
-        for member in lost {
-            left.entry(&member.host).and_modify(|bytes| *bytes -= member.capacity_bytes);
-        }
-        left.retain(|_, bytes| *bytes > 0);
-        if left.len() < 2 {
+    let names = Vec::from_iter(serving.iter().map(|member| domain.of(member)));
+    for name in BTreeSet::from_iter(&names) {
+        let others = serving.iter().zip(&names).filter(|&(member, own)| own != name && member.capacity_bytes > 0);
+        let left = Vec::from_iter(others.map(|(member, _)| (member.host.as_str(), member.capacity_bytes)));
+        if !are_two_hosts(left.iter().map(|&(host, _)| host)) {
             return Some(format!(
                 "the loss of {domain} {name} would leave one host, and stop all writes. Add a host elsewhere"
             ));
         }
-        // For a lender's loss the room is set aside, slab by slab.
-        let most_bytes = twice_bytes(left.values().sum(), left.values().copied().max().unwrap_or(0));
-        if domain != Domain::Lender && heaps.bytes > most_bytes {
+        // For a single lender's loss the room is set aside, slab by slab.
+        let is_one_lender = names.iter().filter(|&own| own == name).count() == 1;
+        let most_bytes = repairable_bytes(&left, heaps.largest_slab_bytes);
+        if !is_one_lender && heaps.bytes > most_bytes {
             let [heaps, most] = [heaps.bytes, most_bytes].map(show_size);
             return Some(format!(
                 "if all of {domain} {name} were lost, the others could repair only {most} of heaps, and jobs have {heaps}. Add lenders elsewhere"
@@ -181,7 +177,7 @@ mod tests {
             ..Member::new(LenderId(0), ([127, 0, 0, 1], port).into(), &text[..1], 100)
         };
         let members = Vec::from_iter((1..).zip(lenders.split(' ')).map(member));
-        Tolerance::of(&Vec::from_iter(&members), Heaps { bytes, same_rack_bytes })
+        Tolerance::of(&Vec::from_iter(&members), Heaps { bytes, same_rack_bytes, largest_slab_bytes: 0 })
     }
 
     fn survived(lenders: &str, bytes: u64, same_rack_bytes: u64) -> Option<Domain> {
@@ -219,6 +215,20 @@ mod tests {
         assert_eq!([250, 251].map(|bytes| survived("a a b b b c c d", bytes, 0)), [Some(Host), Some(Lender)]);
         assert_eq!([100, 101].map(|bytes| survived("a a a b b c", bytes, 0)), [Some(Host), Some(Lender)]);
         assert_eq!([150, 151].map(|bytes| survived("a1 b1 c1 d2 e2 f3", bytes, 0)), [Some(Rack), Some(Host)]);
+    }
+
+    #[test]
+    fn the_room_for_a_racks_repair_is_counted_in_whole_slabs() {
+        let member = |port: u16| Member {
+            rack: Some((port % 2).to_string()),
+            ..Member::new(LenderId(0), ([127, 0, 0, 1], port).into(), port.to_string(), 330 << 20)
+        };
+        let members = Vec::from_iter((1..=8).map(member));
+        let survived = |mebibytes: u64| {
+            let heaps = Heaps { bytes: mebibytes << 20, same_rack_bytes: 0, largest_slab_bytes: 10 << 20 };
+            Tolerance::of(&Vec::from_iter(&members), heaps).survives
+        };
+        assert_eq!([640, 642, 660].map(survived), [Some(Rack), Some(Host), Some(Host)]);
     }
 
     #[test]

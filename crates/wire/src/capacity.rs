@@ -59,8 +59,28 @@ pub fn can_place_copies<'a>(copies: &[(&str, u64)], lenders: impl IntoIterator<I
 }
 
 /// The most heap of which hosts with `total_bytes` could keep two copies. The largest holds at most one copy of each slab.
-pub fn twice_bytes(total_bytes: u64, largest_bytes: u64) -> u64 {
+fn twice_bytes(total_bytes: u64, largest_bytes: u64) -> u64 {
     (total_bytes / 2).min(total_bytes - largest_bytes)
+}
+
+/// The most heap that these lenders, each a host and a size, could hold on two hosts. Whole slabs may fit less.
+pub fn two_copies_bytes<'a>(lenders: impl IntoIterator<Item = (&'a str, u64)>) -> u64 {
+    let mut hosts = BTreeMap::<&str, u64>::new();
+    for (host, bytes) in lenders {
+        *hosts.entry(host).or_default() += bytes;
+    }
+    twice_bytes(hosts.values().sum(), hosts.into_values().max().unwrap_or(0))
+}
+
+/// The most heap for which jobs find two copies on the lenders that a loss has `left`, wherever its slabs lay, if none is larger
+/// than `slab_bytes`.
+///
+/// Each lender may end with a piece that is too small for a slab. And copies need room to move in, or the last free memory may be
+/// on the very host that has the last single copies.
+pub fn repairable_bytes(left: &[(&str, u64)], slab_bytes: u64) -> u64 {
+    let most_bytes = two_copies_bytes(left.iter().copied());
+    let in_whole_slabs = two_copies_bytes(left.iter().map(|&(host, bytes)| (host, bytes.saturating_sub(slab_bytes))));
+    in_whole_slabs.min(most_bytes - margin_bytes(most_bytes, left.len()))
 }
 
 /// The most heap that these lenders, each a host and a size, could hold on two hosts: now, and again after the loss of any

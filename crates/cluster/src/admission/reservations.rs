@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::directory::{Directory, JobRecord};
 use anyhow::{Result, anyhow, ensure};
-use farside_wire::{JobId, Member, Secret, most_heap_bytes};
+use farside_wire::{JobId, Member, Secret, most_heap_bytes, two_copies_bytes};
 
 use crate::values::show_size;
 use crate::{cluster, jobs};
@@ -61,11 +61,4 @@ pub fn protect(lender: &Member, capacity_bytes: u64, directory: &Directory, secr
             job.id
         )
     })
-}
-
-/// The most heap that these lenders, each a host and a size, could hold on two hosts.
-fn two_copies_bytes<'a>(lenders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
-    let mut hosts = BTreeMap::<_, u64>::new();
-    lenders.for_each(|(host, bytes)| *hosts.entry(host).or_default() += bytes);
-    farside_wire::twice_bytes(hosts.values().sum(), hosts.into_values().max().unwrap_or(0))
 }

@@ -159,6 +159,13 @@ fn lenders_in_racks_lose_nothing_and_end_with_their_copies_apart() {
 }
 
 #[test]
+fn caretakers_part_the_copies_of_a_job_that_is_away_when_a_second_rack_joins() {
+    let tally = run_each(0..100, |seed| World::new(seed).run_away_while_a_rack_joins());
+    assert!(tally.contains_key("woke while its copies were parted") && tally.contains_key("rack lost"), "{tally:#?}");
+    run_each(0..5, |seed| World::new(seed).in_a_fleet(24).run_away_while_a_rack_joins());
+}
+
+#[test]
 fn caretakers_in_a_fleet_ask_only_their_circles_until_something_fails() {
     let tally = run_each(0..10, |seed| World::new(seed).in_a_fleet(60).run_suspended_in_peace());
     assert!(tally.contains_key("circle asked") && !tally.contains_key("most lenders asked"), "{tally:?}");
@@ -417,6 +424,7 @@ const STORIES: &[Story] = &[
     ("data: broken repairs", |seed| World::new(seed).run_with_broken_repairs()),
     ("data: in racks", |seed| World::new(seed).in_racks().run()),
     ("data: suspended in racks", |seed| World::new(seed).in_racks().run_suspended()),
+    ("data: parted while away", |seed| World::new(seed).run_away_while_a_rack_joins()),
     ("data: suspended in a fleet", |seed| World::new(seed).in_a_fleet(24).run_suspended()),
     ("data: suspended", |seed| World::new(seed).run_suspended()),
     ("data: hidden lender", |seed| World::new(seed).run_draining_a_hidden_lender()),
@@ -433,6 +441,8 @@ const STORIES: &[Story] = &[
     ("capacity: sized", |seed| untallied(seed, capacity::run_sized)),
     ("capacity: shared hosts", |seed| untallied(seed, capacity::run_brim_full_on_shared_hosts)),
     ("capacity: brim-full", |seed| untallied(seed, capacity::run_brim_full)),
+    ("capacity: sized in racks", |seed| untallied(seed, capacity::run_sized_in_racks)),
+    ("capacity: a rack lost at the brim", |seed| untallied(seed, capacity::run_lost_at_the_brim)),
     ("capacity: restarts", |seed| untallied(seed, capacity::run_with_restarts)),
     ("capacity: racing", |seed| untallied(seed, capacity::run_racing)),
     ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),

@@ -46,11 +46,15 @@ struct Shares<'a>(BTreeMap<Peer, Share<'a>>);
 
 impl Shares<'_> {
     /// If a copy, or else a promise against a loss, lies beyond the hold, this books it within one that is not on its `partner`'s host.
+    /// It goes to that one's rack only if it was there already, or is a promise that no other rack's holds can take.
     fn shift(&mut self, bytes: u64, lost: Option<Peer>, [from, partner]: [Peer; 2], peers: &Peers) -> Option<Peer> {
         self.0.get(&from).filter(|share| share.needed_bytes(lost) > share.books.own_hold_bytes)?;
-        let (&to, share) = self.0.iter_mut().find(|&(&to, ref share)| {
-            Some(to) != lost && !peers.share_a_host(to, partner) && share.takes(bytes, lost, peers)
-        })?;
+        let may_share_a_rack = lost.is_some() || peers.share_a_rack(from, partner);
+        let fitting = self.0.iter_mut().filter(|&(&to, ref share)| {
+            let is_apart = !peers.share_a_host(to, partner) && (may_share_a_rack || !peers.share_a_rack(to, partner));
+            Some(to) != lost && is_apart && share.takes(bytes, lost, peers)
+        });
+        let (&to, share) = fitting.min_by_key(|&(&to, _)| peers.share_a_rack(to, partner))?;
         share.coming_bytes += bytes;
         *share.part(lost) += bytes;
         *self.0.get_mut(&from)?.part(lost) -= bytes;

@@ -43,7 +43,7 @@ pub(crate) use placement::slab_limits;
 use rearranging::Rearranging;
 use relays::Relays;
 use releases::Releases;
-use replicas::{Replicas, find};
+use replicas::{RackRooms, Replicas, find};
 use reservation::{Progress, Reservation};
 use shortfall::Shortfall;
 use syncs::Syncs;
@@ -510,16 +510,14 @@ impl Coordinator {
         let are_slabs_waiting = self.slabs.iter().flatten().any(|it| it.needs_room(&self.peers) && !it.is_busy());
         self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
         let may_spread = !self.rearranging.is_room_short(self.peers.now);
-        let is_roomy =
-            |it: &Lender| it.takes_copies() && !placement::is_crowded(it.room.bytes, it.member.capacity_bytes);
-        let roomy_racks = BTreeSet::from_iter(self.peers.racks(|lender| may_spread && is_roomy(lender)));
+        let rack_rooms = if may_spread { RackRooms::of(&self.peers) } else { RackRooms::default() };
         let mut risks = Risks::default();
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);
             if self.reviews.is_multiple_of(REVIEWS_PER_RETRY) {
                 replicas.standbys.forget_declines();
             }
-            if replicas.review(self.rearranging.are_slabs_waiting, &roomy_racks, &self.peers) {
+            if replicas.review(self.rearranging.are_slabs_waiting, &rack_rooms, &self.peers) {
                 self.unsettled.insert(Slab::of(replicas.id));
             }
         }

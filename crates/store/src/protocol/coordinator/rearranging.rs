@@ -286,6 +286,13 @@ impl Coordinator {
                 let rule = match self.rule() {
                     // The appeal may be for a repair, and slack that nobody is owed must not be in its way.
                     Rule::CopiesOnly(None) => Rule::CopiesOnly(self.shortfall.lost(&self.peers)),
+                    // A loss has left too little for all standbys. No copy could make way for a repair, if each had to find its own.
+                    Rule::Standbys
+                        if self.shortfall.applies(&self.peers)
+                            && !survey.might_fit(survey.heap_bytes(&self.peers), &self.peers) =>
+                    {
+                        Rule::CopiesOnly(self.shortfall.lost(&self.peers))
+                    }
                     rule => rule,
                 };
                 self.take_round(survey, rule, &[], identity);

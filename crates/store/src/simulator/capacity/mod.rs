@@ -26,6 +26,7 @@ use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, 
 
 pub use bounds::run as run_racing;
 pub use losses::run;
+pub use racks::{run_lost_at_the_brim, run_sized_in_racks};
 pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
 pub use sizing::{
@@ -85,6 +86,8 @@ struct Cluster {
     most_slab_units: u64,
     /// While it lasts, every pull fails, also those that the job carries.
     are_pulls_failing: bool,
+    /// Each slab's lenders after the latest step, if any lender has a rack.
+    last_holders: BTreeMap<(JobId, SlabId), Vec<usize>>,
 }
 
 /// Among how many hosts `count` lenders take turns: as `drawn`, unless a loss would then leave one host. Then each has its own.
@@ -103,8 +106,15 @@ impl Cluster {
             Job { id, view, coordinator, sessions, slabs, placement: Placement::new(0), is_reserving, refusals, news }
         };
         let (rng, jobs) = (fastrand::Rng::with_seed(seed), (0..jobs).map(job).collect());
-        let mut cluster =
-            Self { rng, now: Duration::ZERO, lenders: Vec::new(), jobs, most_slab_units, are_pulls_failing: false };
+        let mut cluster = Self {
+            rng,
+            now: Duration::ZERO,
+            lenders: Vec::new(),
+            jobs,
+            most_slab_units,
+            are_pulls_failing: false,
+            last_holders: BTreeMap::new(),
+        };
         lenders.iter().for_each(|&(host, units)| cluster.join(host.to_string(), units));
         cluster
     }
@@ -140,6 +150,7 @@ impl Cluster {
     fn step(&mut self) {
         self.step_unchecked();
         self.check_hosts();
+        self.check_racks();
     }
 
     fn step_unchecked(&mut self) {

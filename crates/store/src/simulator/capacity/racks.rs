@@ -2,8 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use farside_wire::control::{Command, Help};
+use farside_wire::{Member, SLAB_UNIT_BYTES, repairable_bytes};
+
 use super::Cluster;
+use super::sizing::Sizing;
 use super::spread::LENDER_UNITS;
+use crate::protocol::slab_limits;
+use crate::simulator::run_in_clusters;
 
 impl Cluster {
     /// Equal lenders on hosts of their own, in racks of these sizes.
@@ -27,11 +33,47 @@ impl Cluster {
         self.lenders[lender].member.rack()
     }
 
+    fn are_in_one_rack(&self, lenders: &[usize]) -> bool {
+        lenders.iter().all(|&lender| self.rack(lender) == self.rack(lenders[0]))
+    }
+
     fn slabs_within_a_rack(&self) -> usize {
-        self.slabs()
-            .iter()
-            .filter(|slab| slab.holders.iter().all(|&it| self.rack(it) == self.rack(slab.holders[0])))
-            .count()
+        self.slabs().iter().filter(|slab| self.are_in_one_rack(&slab.holders)).count()
+    }
+
+    /// No step has left a slab in one rack by taking a copy off a lender that could have kept it.
+    pub(super) fn check_racks(&mut self) {
+        if self.lenders.iter().all(|lender| lender.member.rack.is_none()) {
+            return;
+        }
+        let holders = BTreeMap::from_iter(self.slabs().into_iter().map(|slab| ((slab.job, slab.id), slab.holders)));
+        for (slab, now) in holders.iter().filter(|(_, now)| self.are_in_one_rack(now)) {
+            let before = self.last_holders.get(slab).into_iter().flatten();
+            for &left in before.filter(|&&left| self.rack(left) != self.rack(now[0])) {
+                let lender = &self.lenders[left];
+                let had_to_leave = lender.ledger.is_none() || lender.is_silent || lender.member.draining;
+                assert!(had_to_leave, "{slab:?} has left lender {left} for the one rack of {now:?}");
+            }
+        }
+        self.last_holders = holders;
+    }
+
+    /// Two to four racks, equal or not, whose lenders may differ in size and share hosts.
+    fn in_any_racks(seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(!seed);
+        let mut cluster = Self::new(seed, &[], rng.u64(1..4), 1);
+        let (least_units, spread) = (rng.choice([48, 64, 100, 256]).unwrap(), rng.choice([0, 0, 1, 4]).unwrap());
+        let (usual_lenders, are_equal, per_host) = (rng.usize(2..6), rng.bool(), rng.choice([1, 1, 1, 2]).unwrap());
+        for rack in 0..rng.choice([2, 2, 3, 4]).unwrap() {
+            let lenders = if are_equal { usual_lenders } else { rng.usize(2..8) };
+            for lender in 0..lenders {
+                let units = least_units + rng.u64(..=least_units * spread / 2);
+                cluster.join(format!("{rack}-{}", lender / per_host), units);
+                cluster.lenders.last_mut().unwrap().member.rack = Some(format!("rack{rack}"));
+            }
+        }
+        cluster.announce();
+        cluster
     }
 
     /// Returns when all has been repaired, which it never is if a slab had both copies there.
@@ -43,6 +85,88 @@ impl Cluster {
         self.run_until("repaired", Self::is_repaired);
         self.announce();
     }
+}
+
+/// Racks cost no capacity: the jobs get all that the rule allows, and the room for repair returns after each loss.
+pub fn run_sized_in_racks(seed: u64) {
+    let mut cluster = Cluster::in_any_racks(seed);
+    cluster.take_what_the_rule_allows(Sizing::Full);
+    for _ in 0..2 {
+        let living = Vec::from_iter(cluster.living().map(|(index, _)| index));
+        let index = cluster.rng.choice(living).unwrap();
+        if cluster.rng.bool() {
+            cluster.drain(index);
+        }
+        cluster.lose(index);
+        let member = cluster.lenders[index].member.clone();
+        cluster.join(member.host, member.capacity_bytes / SLAB_UNIT_BYTES);
+        cluster.lenders.last_mut().unwrap().member.rack = member.rack;
+        cluster.announce();
+        cluster.run_until("safe again", Cluster::has_room_for_any_loss);
+    }
+}
+
+/// The heaps grow for as long as `farside status` would say that the loss of a certain rack or host is repaired. So it must be.
+pub fn run_lost_at_the_brim(seed: u64) {
+    let mut cluster = Cluster::in_any_racks(seed);
+    let chosen = cluster.rng.choice(&cluster.lenders).unwrap().member.clone();
+    let loses_a_rack = !seed.is_multiple_of(4);
+    let is_lost = |member: &Member| member.host == chosen.host || (loses_a_rack && member.rack == chosen.rack);
+    let members = Vec::from_iter(cluster.lenders.iter().map(|lender| lender.member.clone()));
+    let left = Vec::from_iter(members.iter().filter(|it| !is_lost(it)).map(|it| (it.host.as_str(), it.capacity_bytes)));
+    let [slab_bytes, _] = slab_limits(&members);
+    let most_units = (repairable_bytes(&left, slab_bytes) / SLAB_UNIT_BYTES).min(cluster.sized_units(Sizing::Full));
+    while let left_units @ 1.. = most_units - cluster.granted_units() {
+        let (job, units) = (cluster.rng.usize(..cluster.jobs.len()), cluster.rng.u64(1..=most_units).min(left_units));
+        assert!(cluster.take_array(job, units), "{:?}", cluster.books());
+    }
+    if cluster.slabs().iter().any(|slab| slab.holders.iter().all(|&holder| is_lost(&members[holder]))) {
+        // Then `status` says so.
+        return;
+    }
+    for lender in cluster.lenders.iter_mut().filter(|lender| is_lost(&lender.member)) {
+        lender.ledger = None;
+    }
+    cluster.run_until("repaired", Cluster::is_repaired);
+}
+
+#[test]
+fn racks_of_any_shape_grant_what_the_rule_allows() {
+    run_in_clusters(0..100, run_sized_in_racks);
+}
+
+#[test]
+fn a_loss_that_status_calls_survivable_is_repaired() {
+    run_in_clusters(0..200, run_lost_at_the_brim);
+}
+
+#[test]
+fn an_appeal_moves_no_copy_into_a_hold_in_its_partners_rack() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::in_racks(seed, &[9, 3], 1);
+        // Even shares, of which the small rack's are too little.
+        cluster.hold(0, 40);
+        cluster.take_in_turns(180);
+        for _ in 0..500 {
+            cluster.send_as_stranger(0, Command::Appeal(Help::DropSpares));
+            cluster.step();
+        }
+        assert_eq!(cluster.slabs_within_a_rack(), 0);
+        cluster.lose_rack(0);
+    }
+}
+
+#[test]
+fn two_equal_racks_that_are_sized_by_the_rule_grant_large_arrays_and_keep_their_copies_apart() {
+    run_in_clusters(0..30, |seed| {
+        let mut cluster = Cluster::in_racks(seed, &[5, 5], 1);
+        let arrays = 3 + seed % 6;
+        let units = cluster.sized_units(Sizing::Full) / arrays;
+        for array in 0..arrays {
+            assert!(cluster.take_array(0, units), "array {array} of {arrays} was refused: {:?}", cluster.books());
+        }
+        cluster.run_until("parted", |it| it.slabs_within_a_rack() == 0);
+    });
 }
 
 #[test]

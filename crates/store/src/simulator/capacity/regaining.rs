@@ -25,7 +25,7 @@ impl Cluster {
     }
 
     /// A job that has no coordinator here gives the lender a command.
-    fn send_as_stranger(&mut self, index: usize, command: Command) {
+    pub(super) fn send_as_stranger(&mut self, index: usize, command: Command) {
         let (stranger, ledger) = (JobId(u64::MAX), self.lenders[index].ledger.as_mut().unwrap());
         ledger.open_session(stranger, 1);
         ledger.handle_command(stranger, 1, command, |_| Some(()));

@@ -38,7 +38,7 @@ impl Cluster {
     }
 
     /// The jobs take arrays in any order, until they have all that the rule allows.
-    fn take_what_the_rule_allows(&mut self, sizing: Sizing) {
+    pub(super) fn take_what_the_rule_allows(&mut self, sizing: Sizing) {
         while let left @ 1.. = self.sized_units(sizing).saturating_sub(self.granted_units()) {
             let most_units = (self.sized_units(sizing) >> self.rng.u32(..5)).max(1);
             let (job, units) = (self.rng.usize(..self.jobs.len()), self.rng.u64(1..=most_units).min(left));

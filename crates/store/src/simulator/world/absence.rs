@@ -156,6 +156,51 @@ impl World {
         self.network.tally
     }
 
+    /// All lenders are in one rack. The job is suspended or cut off, and a second rack joins. The job stays away until its copies
+    /// are apart and the first rack is lost, or else returns at any moment before.
+    pub fn run_away_while_a_rack_joins(mut self) -> Tally {
+        self.racks = Some(1);
+        self.lenders.iter_mut().for_each(|lender| lender.member.rack = Some("rack0".into()));
+        self.wait_for_ever();
+        self.fill();
+        let first_rack = self.living();
+        for newcomer in 0..3 {
+            self.add_lender(None, LARGE_UNITS);
+            let member = &mut self.lenders.last_mut().unwrap().member;
+            (member.host, member.rack) = (format!("new{newcomer}"), Some("rack1".into()));
+        }
+        if self.network.rng.bool() {
+            self.suspend(Duration::MAX);
+        } else {
+            self.let_job_reach(|_| false);
+        }
+        self.announce();
+        let pull_time = Duration::from_millis(self.network.rng.choice([0, 100, 600]).unwrap());
+        self.lenders.iter_mut().for_each(|lender| lender.pull_time = pull_time);
+        let (is_restless, mut are_apart) = (self.network.rng.bool(), false);
+        self.wait_until("the copies to part", |world| {
+            let is_apart = |holders: Vec<usize>| {
+                holders.len() == 2 && holders.iter().filter(|holder| first_rack.contains(holder)).count() == 1
+            };
+            are_apart = world.newest_copies().into_values().all(is_apart);
+            are_apart || (is_restless && world.network.one_in(600))
+        });
+        if are_apart {
+            self.wait_for_standbys();
+            first_rack.iter().for_each(|&index| self.lenders[index].is_alive = false);
+            self.absence().awaits_repair = true;
+            self.announce();
+            self.wait_until("a repair", Self::seems_repaired);
+            self.network.count("rack lost");
+        } else {
+            self.network.count("woke while its copies were parted");
+        }
+        self.let_job_reach(|_| true);
+        self.suspend(self.network.now);
+        self.work_for(FILLING_TIME);
+        self.recover()
+    }
+
     /// The job is suspended while it carries a copy between lenders that cannot reach each other. Then they can again.
     pub fn run_suspended_while_carrying(mut self) -> Tally {
         self.fill();

@@ -58,8 +58,10 @@ impl Layout {
             let kinds_left = kinds.iter().filter(|(_, slabs)| !slabs.is_empty()).take(SLABS_PER_ROUND);
             let ways = kinds_left.flat_map(|(&kind @ (_, [one, other]), _)| [(kind, one, other), (kind, other, one)]);
             let moves = ways.flat_map(|(kind @ (bytes, _), kept, from)| {
-                let is_target =
-                    move |&to: &usize| to != from && free_now[to] >= bytes && self.is_sound_pair([kept, to]);
+                let is_target = move |&to: &usize| {
+                    let is_apart = self.is_sound_pair([kept, to]) && self.keeps_racks_apart(kept, [from, to]);
+                    to != from && free_now[to] >= bytes && is_apart
+                };
                 (0..self.shelves.len()).filter(is_target).map(move |to| (kind, Move { bytes, kept, from, to }))
             });
             let best = moves.map(|(kind, step)| (gain(step), kind, step)).max_by(|a, b| a.0.total_cmp(&b.0));

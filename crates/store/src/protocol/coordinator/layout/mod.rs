@@ -8,7 +8,7 @@
 //! multiplicative-weights method of packing. All jobs lower the same sum, so they need agree on nothing.
 //!
 //! A pair never shares a host, and no standby is on the host of the copy that it would join. Of the spots that fit, those come first
-//! of which the same is true for racks.
+//! whose pair is in two racks, and no step is planned that would leave a slab in one rack needlessly.
 //!
 //! What does not fit yet is a *wish*. It is put where it overflows least, which makes those lenders heavy, so that the job's
 //! other slabs move off them. Only steps that fit as things really are get taken.
@@ -304,6 +304,12 @@ impl Layout {
         self.shelves[one].rack == self.shelves[other].rack
     }
 
+    /// Whether a slab may move one copy `from` a lender `to` another, as far as racks go. A copy that could stay never joins the
+    /// rack of the one that is `kept`.
+    fn keeps_racks_apart(&self, kept: usize, [from, to]: [usize; 2]) -> bool {
+        !self.share_a_rack([kept, to]) || self.share_a_rack([kept, from]) || !self.shelves[from].takes_copies
+    }
+
     fn are_partners(&self, [one, other]: [usize; 2]) -> bool {
         self.wishes_for_free_memory || self.shelves[one].partners.contains(&other)
     }
@@ -345,11 +351,22 @@ impl Layout {
         self.shelves[lender].weigh(self.scale_bytes, shelves);
     }
 
-    /// The best lenders for a copy, beside one on `partner` if there is one.
-    fn candidates(&self, bytes: i64, partner: Option<usize>, rng: &mut fastrand::Rng) -> Vec<usize> {
+    /// The best lenders for a copy, beside one on `partner` if there is one, and in place of one that it moves `from`.
+    fn candidates(
+        &self,
+        bytes: i64,
+        partner: Option<usize>,
+        from: Option<usize>,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<usize> {
         let mut usable: Vec<usize> =
             (0..self.shelves.len()).filter(|&lender| self.shelves[lender].takes_copies).collect();
-        usable.retain(|&lender| partner.is_none_or(|partner| self.is_sound_pair([partner, lender])));
+        if let Some(partner) = partner {
+            usable.retain(|&lender| {
+                self.is_sound_pair([partner, lender])
+                    && from.is_none_or(|from| self.keeps_racks_apart(partner, [from, lender]))
+            });
+        }
         rng.shuffle(&mut usable);
         usable.sort_by_key(|&lender| {
             let shelf = &self.shelves[lender];
@@ -363,11 +380,12 @@ impl Layout {
     }
 
     /// The pair with its cheapest standbys, among those that `is_welcome` with their copy if there are any. `None` if there are too few lenders.
+    ///
+    /// Their racks do not count. Room is short, and with two racks that would leave each loss only half of the lenders.
     fn spot(&self, copies: [usize; 2], is_welcome: impl Fn(usize, usize) -> bool) -> Option<Spot<usize>> {
-        self.spot_by(copies, |standby, [against, partner]| {
+        self.spot_by(copies, |standby, [against, _]| {
             let weight = self.shelves[standby].weight_of(against, self.scale_bytes);
-            let is_welcome = is_welcome(standby, against);
-            (!is_welcome, is_welcome && self.share_a_rack([standby, partner]), weight.to_bits())
+            (!is_welcome(standby, against), weight.to_bits())
         })
     }
 
@@ -421,8 +439,8 @@ impl Layout {
                 let bytes = signed(bytes);
                 spot.iter().for_each(|&old| self.add(old, -bytes));
                 let mut pairs = Vec::new();
-                for one in self.candidates(bytes, None, rng) {
-                    pairs.extend(self.candidates(bytes, Some(one), rng).into_iter().map(|other| [one, other]));
+                for one in self.candidates(bytes, None, None, rng) {
+                    pairs.extend(self.candidates(bytes, Some(one), None, rng).into_iter().map(|other| [one, other]));
                 }
                 self.add(*spot.insert(self.cheapest(&pairs, bytes, None)?), bytes);
             }
@@ -433,8 +451,11 @@ impl Layout {
     /// The pairs that keep just one of a slab's copies.
     fn neighbours(&self, item: Item, rng: &mut fastrand::Rng) -> Vec<[usize; 2]> {
         let mut pairs = Vec::new();
-        for kept in item.at.copies.into_iter().filter(|&copy| self.shelves[copy].takes_copies) {
-            let targets = self.candidates(item.bytes, Some(kept), rng).into_iter();
+        let [one, other] = item.at.copies;
+        for [kept, from] in
+            [[one, other], [other, one]].into_iter().filter(|&[kept, _]| self.shelves[kept].takes_copies)
+        {
+            let targets = self.candidates(item.bytes, Some(kept), Some(from), rng).into_iter();
             pairs.extend(targets.filter(|target| !item.at.copies.contains(target)).map(|target| [kept, target]));
         }
         pairs

@@ -32,7 +32,7 @@ enum Standing {
 
 /// One lender, while a band is drawn.
 #[derive(Clone, Copy)]
-struct ProcessSlot {
+struct Slot {
     is_open: bool,
     /// Other jobs cannot use what is held for this one, so it takes that before what they could.
     is_held: bool,
@@ -58,7 +58,8 @@ impl Layout {
         let is_any_held = self.shelves.iter().any(|shelf| shelf.held_bytes >= bytes);
         let is_fit =
             |lender: usize| self.is_open(lender, bytes) && (self.shelves[lender].held_bytes >= bytes) == is_any_held;
-        if !placement.next_pair().is_some_and(|pair| pair.iter().all(|&peer| is_fit(self.shelf_of(peer)))) {
+        let next_pair = placement.next_pair().map(|pair| pair.map(|peer| self.shelf_of(peer)));
+        if !next_pair.is_some_and(|pair| pair.into_iter().all(is_fit) && !self.could_be_parted(pair, bytes)) {
             let band = self.next_band(bytes, placement, rng)?;
             placement.begin_band(band.into_iter().map(|pair| pair.map(|lender| self.shelves[lender].peer)).collect());
         }
@@ -87,6 +88,18 @@ impl Layout {
             && left_bytes.is_ok_and(|left| !is_crowded(left, shelf.capacity_bytes.unsigned_abs()))
     }
 
+    /// The lenders outside this one's rack that have room for a copy, even if they are slow or crowded.
+    fn with_room_elsewhere(&self, lender: usize, bytes: i64) -> impl Iterator<Item = usize> {
+        let has_room =
+            move |other: usize| self.shelves[other].takes_copies && self.shelves[other].room_bytes() >= bytes;
+        (0..self.shelves.len()).filter(move |&other| !self.share_a_rack([lender, other]) && has_room(other))
+    }
+
+    /// Whether the pair is in one rack, although another has room.
+    fn could_be_parted(&self, pair: [usize; 2], bytes: i64) -> bool {
+        self.share_a_rack(pair) && self.with_room_elsewhere(pair[0], bytes).next().is_some()
+    }
+
     fn next_band(&self, bytes: i64, placement: &Placement, rng: &mut fastrand::Rng) -> Option<Vec<[usize; 2]>> {
         let mut slots = self.slots(bytes, placement)?;
         let lenders = self.shelves.iter().filter(|shelf| shelf.takes_copies).count();
@@ -98,8 +111,9 @@ impl Layout {
             let shared_bytes = signed(placement.shared_bytes(pair.map(|lender| self.shelves[lender].peer)));
             let is_any_held = slots.iter().any(|slot| slot.is_held);
             shared_bytes < PAIR_BYTES
+                && !self.could_be_parted(pair, bytes)
                 && pair.iter().all(|&lender| {
-                    let ProcessSlot { is_open, is_held, standing, .. } = slots[lender];
+                    let Slot { is_open, is_held, standing, .. } = slots[lender];
                     let has_room = standing != Standing::Full && self.shelves[lender].room_bytes() > shared_bytes;
                     is_open && is_held == is_any_held && (has_room || placement.is_narrow())
                 })
@@ -112,7 +126,7 @@ impl Layout {
         for _ in 0..DRAWS {
             let (mut band, mut taken) = (kept.clone(), slots.clone());
             while band.len() < pairs {
-                band.push(self.draw_pair(&mut taken, placement, rng)?);
+                band.push(self.draw_pair(bytes, &mut taken, placement, rng)?);
             }
             let repeats = taken.iter().map(|slot| slot.uses * slot.uses.saturating_sub(1)).sum();
             let flaws = (repeats, slots.iter().zip(&taken).filter(|(then, now)| then.is_new && !now.is_new).count());
@@ -127,7 +141,7 @@ impl Layout {
     }
 
     /// By shelf. `None` if no lender takes copies.
-    fn slots(&self, bytes: i64, placement: &Placement) -> Option<Vec<ProcessSlot>> {
+    fn slots(&self, bytes: i64, placement: &Placement) -> Option<Vec<Slot>> {
         let mut emptiness: Vec<f64> =
             self.shelves.iter().filter(|it| it.takes_copies).map(|it| it.emptiness()).collect();
         emptiness.sort_unstable_by(f64::total_cmp);
@@ -141,15 +155,15 @@ impl Layout {
                 _ => Standing::Roomy,
             };
             let (is_open, is_held) = (self.is_open(lender, bytes), shelf.held_bytes >= bytes);
-            ProcessSlot { is_open, is_held, standing, is_new: true, neighbours: 0, uses: 0 }
+            Slot { is_open, is_held, standing, is_new: true, neighbours: 0, uses: 0 }
         };
-        let mut slots: Vec<ProcessSlot> = (0..self.shelves.len()).map(slot).collect();
+        let mut slots: Vec<Slot> = (0..self.shelves.len()).map(slot).collect();
         placement.lenders().for_each(|peer| self.slot(self.shelf_of(peer), &mut slots));
         slots.iter_mut().for_each(|slot| slot.uses = 0);
         Some(slots)
     }
 
-    fn slot(&self, lender: usize, slots: &mut [ProcessSlot]) {
+    fn slot(&self, lender: usize, slots: &mut [Slot]) {
         slots[lender].uses += 1;
         if std::mem::take(&mut slots[lender].is_new) {
             self.shelves[lender].partners.iter().for_each(|&partner| slots[partner].neighbours += 1);
@@ -158,7 +172,8 @@ impl Layout {
 
     fn draw_pair(
         &self,
-        slots: &mut [ProcessSlot],
+        bytes: i64,
+        slots: &mut [Slot],
         placement: &Placement,
         rng: &mut fastrand::Rng,
     ) -> Option<[usize; 2]> {
@@ -177,7 +192,7 @@ impl Layout {
         let others = (0..slots.len()).filter(|&lender| slots[lender].is_open && !self.share_a_host(first, lender));
         // Among many lenders, an empty one would be the favourite of all its partners.
         let evens_out = 2 * self.shelves[first].partners.len() >= slots.len();
-        let second = others.min_by_key(|&lender| {
+        let mut second = others.min_by_key(|&lender| {
             let (slot, pair) = (slots[lender], [first, lender]);
             let shared_bytes = signed(placement.shared_bytes(pair.map(|it| self.shelves[it].peer)));
             let is_unfit =
@@ -191,12 +206,18 @@ impl Layout {
                 rng.u32(..),
             )
         })?;
+        if self.share_a_rack([first, second]) {
+            // Only slow or crowded lenders have room elsewhere, if any has. A second rack counts for more.
+            let elsewhere =
+                self.with_room_elsewhere(first, bytes).min_by_key(|&lender| (slots[lender].uses, rng.u32(..)));
+            second = elsewhere.unwrap_or(second);
+        }
         self.slot(second, slots);
         Some([first, second])
     }
 }
 
-impl ProcessSlot {
+impl Slot {
     /// The object's own lenders come before new ones, and then those beside them, which can be paired with them in more ways.
     fn rank(self) -> impl Ord {
         let as_new = (self.standing.max(Standing::Ordinary), Reverse(self.neighbours));

@@ -209,7 +209,8 @@ impl Replicas {
         NewCopy { source, target, claim, is_carried, began: peers.now, stage: Stage::Ordered }
     }
 
-    pub(super) fn start(&mut self, kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
+    pub(super) fn start(&mut self, mut kept: Copies, new: Option<NewCopy>, peers: &mut Peers) {
+        self.keep_in_two_racks(&mut kept, new.map(|new| new.target), peers);
         let route = kept.iter().copied().chain(new.map(|new| new.target));
         assert!(peers.one_per_host(route).len() >= 2, "a route has copies on two hosts");
         let is_repair = peers.one_per_host(kept.clone()).len() < 2;

@@ -19,14 +19,16 @@
 //! The job goes on asking the lenders that have refused. It does so in one epoch, since each new one outdates the caretakers' clones.
 
 mod change;
+mod racks;
 mod search;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use farside_wire::control::Claim;
 use farside_wire::{Epoch, Risks, SlabId};
+pub(super) use racks::RackRooms;
+use racks::put_two_racks_first;
 
 use super::layout::Spot;
 use super::peers::{Lender, Peers};
@@ -281,7 +283,8 @@ impl Replicas {
         if let Some(&target) = goal.copies.iter().find(|peer| !self.copies.contains(peer)) {
             let source = self.copies.iter().copied().min_by_key(|&peer| peers[peer].pulls_out).expect("it has two");
             let new = self.order(source, target, claim, peers);
-            if new.is_carried && peers.detours.is_busy(false) {
+            let staying: Copies = goal.copies.into_iter().filter(|&copy| copy != target).collect();
+            if !self.may_move_to(target, &staying, peers) || (new.is_carried && peers.detours.is_busy(false)) {
                 return;
             }
             self.leaving = self.copies.iter().copied().filter(|peer| !goal.copies.contains(peer)).collect();
@@ -302,7 +305,7 @@ impl Replicas {
     ///
     /// A mere drain remembers while it waits for its turn, or for the room that is being made. Otherwise a large one would ask in
     /// vain without a pause, and no room is made for slabs that are busy.
-    pub fn review(&mut self, is_room_being_made: bool, roomy_racks: &BTreeSet<&str>, peers: &Peers) -> bool {
+    pub fn review(&mut self, is_room_being_made: bool, rack_rooms: &RackRooms<'_>, peers: &Peers) -> bool {
         let is_pressing = self.lacks_a_copy(peers) || self.copies.iter().any(|&peer| peers[peer].is_abandoned());
         if is_pressing || !(self.is_queued || is_room_being_made) {
             self.refusals.clear();
@@ -310,13 +313,12 @@ impl Replicas {
         let is_plain = !self.is_rearranging && self.wanted == 2;
         if is_plain {
             self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
-            if let [one, other] = self.copies[..]
+            if self.is_within_a_rack(peers)
                 && self.leaving.is_empty()
                 && !self.lacks_a_copy(peers)
-                && peers.share_a_rack(one, other)
-                && roomy_racks.iter().any(|&rack| rack != peers.rack(one))
+                && rack_rooms.most_bytes_outside(peers.rack(self.copies[0])) >= self.bytes
             {
-                self.leaving.push(other);
+                self.leaving.push(self.copies[1]);
             }
         }
         !self.standbys.are_lasting(peers) || (is_plain && !self.leaving.is_empty())
@@ -353,7 +355,8 @@ impl Replicas {
         let kept = if staying.len() >= 2 { &staying } else { &reachable };
         let mut best_first = kept.clone();
         best_first.sort_by_key(|peer| (!staying.contains(peer), peers[*peer].is_abandoned()));
-        let counted = peers.one_per_host(best_first);
+        let mut counted = peers.one_per_host(best_first);
+        put_two_racks_first(&mut counted, |copy| !peers[copy].is_abandoned(), peers);
         self.standbys.planned.take_if(|_| counted.len() < 2);
         let may_drop_copies = match counted[..] {
             [] => return,
@@ -434,9 +437,7 @@ impl Replicas {
     /// The copies that are to stay, each on a host of its own. The first two are in different racks, if any two are.
     fn staying(&self, peers: &Peers) -> Copies {
         let mut staying = peers.one_per_host(self.copies.iter().copied().filter(|&peer| self.stays(peer, peers)));
-        if let Some(place) = staying.iter().position(|&peer| !peers.share_a_rack(staying[0], peer)) {
-            staying.swap(1, place);
-        }
+        put_two_racks_first(&mut staying, |_| true, peers);
         staying
     }
 

@@ -46,10 +46,16 @@ impl Replicas {
             // A copy that is only for speed must not take memory that an allocation could need.
             let spare_bytes = if self.wanted > 2 { lender.member.capacity_bytes / 4 } else { 0 };
             let has_spare = lender.room.bytes >= self.bytes + spare_bytes;
-            (has_spare && !lender.is_slow && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
+            // A second rack counts for more than speed.
+            let is_quick_enough = !lender.is_slow
+                || (self.wanted == 2 && self.is_within_a_rack(peers) && !peers.share_a_rack(peer, self.copies[0]));
+            (has_spare && is_quick_enough && !self.leaving.contains(&peer)).then_some(Memory::Unpromised)
         } else if lender.room.bytes >= self.bytes {
             Some(Memory::Unpromised)
         } else if self.refusals.contains(&peer) {
+            None
+        } else if lender.room.is_overpromised && lender.room.free_bytes < self.bytes {
+            // Slabs that asked their full standbys anew at each review would never be at rest, so no room would be made for them.
             None
         } else if is_standby && (may_take_slack || !lender.room.is_overpromised) {
             Some(Memory::PromisedToThisSlab)
@@ -90,6 +96,7 @@ impl Replicas {
         let candidates = candidates.filter(|&(peer, _)| !(needs_two_racks && leaves_one_rack(peer)));
         let candidates =
             candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
+        let candidates = candidates.filter(|&(peer, ..)| self.may_move_to(peer, others, peers));
         let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
         let target = candidates.min_by_key(|&(peer, lender, memory)| {
             // All the jobs on a hot lender move at once, and would make the emptiest one the next.
