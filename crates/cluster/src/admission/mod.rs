@@ -366,8 +366,8 @@ fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)], gone: &[JobId]) ->
         return divide(bytes, &Vec::from_iter(cleared), &[]);
     }
     let serving = lenders.iter().filter(|(it, _)| !it.draining);
-    let rooms = serving.map(|(it, report)| (it.host.as_str(), report.map_or(0, room_bytes)));
-    shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
+    let rooms = serving.map(|(it, report)| (*it, report.map_or(0, room_bytes)));
+    shares::divide_among_racks(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
 }
 
 /// Asks none of the `silent`, and adds to them those that do not answer.

@@ -1,6 +1,8 @@
 //! Dividing a reservation among the lenders.
 
-use farside_wire::{SLAB_UNIT_BYTES, can_repair_any_loss, most_heap_bytes};
+use std::collections::BTreeMap;
+
+use farside_wire::{Member, SLAB_UNIT_BYTES, can_repair_any_loss, most_heap_bytes};
 
 /// One part in this many more is held than was asked for, against a lender that leaves and for the larger slabs of huge objects.
 const MARGIN_DIVISOR: u64 = 8;
@@ -10,20 +12,60 @@ const REMNANT_BYTES: u64 = 16 << 20;
 /// How much each lender, given by its host and its room, should hold so that a job can allocate `bytes`. The shares are as
 /// even as the room allows. `None` if the room is too little.
 pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
-    let bytes = bytes + bytes / MARGIN_DIVISOR;
-    let shares = |units: u64| {
-        lenders.iter().map(move |&(host, room)| (host, room.saturating_sub(REMNANT_BYTES).min(units * SLAB_UNIT_BYTES)))
-    };
-    let is_enough = |units| most_heap_bytes(&shares(units).collect::<Vec<_>>()) >= bytes;
-    let (mut too_few, mut enough) = (0, bytes.div_ceil(SLAB_UNIT_BYTES));
-    if !is_enough(enough) {
-        return None;
+    divide_above(bytes, lenders, &vec![0; lenders.len()])
+}
+
+/// Divides as [`divide`] does, and succeeds whenever that would. But one copy of the heap is held outside the rack that would get
+/// the most, as far as the other racks have room. Even shares would leave a small rack too little to keep the copies apart.
+pub fn divide_among_racks(bytes: u64, lenders: &[(&Member, u64)]) -> Option<Vec<u64>> {
+    let hosts = Vec::from_iter(lenders.iter().map(|&(member, room)| (member.host.as_str(), room)));
+    let even_shares = divide(bytes, &hosts)?;
+    let mut racks = BTreeMap::<&str, u64>::new();
+    for ((member, _), share) in lenders.iter().zip(&even_shares) {
+        *racks.entry(member.rack()).or_default() += share.saturating_sub(REMNANT_BYTES);
     }
+    let (&largest_rack, &inside_bytes) = racks.iter().max_by_key(|&(_, bytes)| bytes)?;
+    let needed_bytes = with_margin(bytes);
+    if racks.values().sum::<u64>() - inside_bytes >= needed_bytes {
+        return Some(even_shares);
+    }
+    let outside = |level_bytes: u64| {
+        let share = |&(member, room): &(&Member, u64)| {
+            if member.rack() == largest_rack { 0 } else { room.saturating_sub(REMNANT_BYTES).min(level_bytes) }
+        };
+        Vec::from_iter(lenders.iter().map(share))
+    };
+    let level_bytes = least_level(needed_bytes, |level_bytes| outside(level_bytes).iter().sum::<u64>() >= needed_bytes);
+    divide_above(bytes, &hosts, &outside(level_bytes))
+}
+
+/// Divides as evenly as it can without giving any lender less than its floor. Those leave out the remnants.
+fn divide_above(bytes: u64, lenders: &[(&str, u64)], floors: &[u64]) -> Option<Vec<u64>> {
+    let needed_bytes = with_margin(bytes);
+    let shares = |level_bytes: u64| {
+        let share = |(&(host, room), &floor): (&(_, u64), &u64)| {
+            (host, room.saturating_sub(REMNANT_BYTES).min(level_bytes.max(floor)))
+        };
+        Vec::from_iter(lenders.iter().zip(floors).map(share))
+    };
+    let is_enough = |level_bytes| most_heap_bytes(&shares(level_bytes)) >= needed_bytes;
+    let level_bytes = least_level(needed_bytes, is_enough);
+    let holds = shares(level_bytes).into_iter().map(|(_, share)| if share > 0 { share + REMNANT_BYTES } else { 0 });
+    is_enough(level_bytes).then(|| holds.collect())
+}
+
+fn with_margin(bytes: u64) -> u64 {
+    bytes + bytes / MARGIN_DIVISOR
+}
+
+/// The least size in whole units that `is_enough`, or else `most_bytes` in whole units.
+fn least_level(most_bytes: u64, is_enough: impl Fn(u64) -> bool) -> u64 {
+    let (mut too_few, mut enough) = (0, most_bytes.div_ceil(SLAB_UNIT_BYTES));
     while enough - too_few > 1 {
         let units = too_few.midpoint(enough);
-        if is_enough(units) { enough = units } else { too_few = units }
+        if is_enough(units * SLAB_UNIT_BYTES) { enough = units } else { too_few = units }
     }
-    Some(shares(enough).map(|(_, share)| if share > 0 { share + REMNANT_BYTES } else { 0 }).collect())
+    enough * SLAB_UNIT_BYTES
 }
 
 /// One lender's part in a running job's reservation.
@@ -39,7 +81,7 @@ pub struct Share<'a> {
 /// Whether with these holds, each after its host, a job can allocate `bytes`.
 pub fn cover<'a>(bytes: u64, holds: impl Iterator<Item = (&'a str, u64)>) -> bool {
     let usable = Vec::from_iter(holds.map(|(host, held_bytes)| (host, held_bytes.saturating_sub(REMNANT_BYTES))));
-    most_heap_bytes(&usable) >= bytes + bytes / MARGIN_DIVISOR
+    most_heap_bytes(&usable) >= with_margin(bytes)
 }
 
 /// What each lender should hold, after some have left. None is to hold less than it does.
@@ -49,7 +91,7 @@ pub fn cover<'a>(bytes: u64, holds: impl Iterator<Item = (&'a str, u64)>) -> boo
 /// still insist on room for repair, so the others make up for it at once.
 pub fn top_up(bytes: u64, shares: &[Share]) -> Vec<u64> {
     let raised = |level: u64| shares.iter().map(move |it| (it.host, it.held_bytes.max(it.most_bytes.min(level))));
-    let (needed, largest) = (bytes + bytes / MARGIN_DIVISOR, shares.iter().map(|it| it.held_bytes).max().unwrap_or(0));
+    let (needed, largest) = (with_margin(bytes), shares.iter().map(|it| it.held_bytes).max().unwrap_or(0));
     let is_tolerable = shares.iter().all(|it| !it.is_cut)
         && raised(largest).map(|it| it.1.saturating_sub(REMNANT_BYTES)).sum::<u64>() >= 2 * needed;
     // A reservation on two lenders needs no room for repair, but one with a small part on a third would.
@@ -68,12 +110,8 @@ pub fn top_up(bytes: u64, shares: &[Share]) -> Vec<u64> {
     if is_tolerable {
         return holds.into_iter().map(|it| it.1).collect();
     }
-    let (mut too_few, mut enough) = (0_u64, (needed + REMNANT_BYTES).div_ceil(SLAB_UNIT_BYTES));
-    while enough > too_few + 1 {
-        let units = too_few.midpoint(enough);
-        if cover(bytes, raised(units * SLAB_UNIT_BYTES)) { enough = units } else { too_few = units }
-    }
-    raised(enough * SLAB_UNIT_BYTES).map(|it| it.1).collect()
+    let level_bytes = least_level(needed + REMNANT_BYTES, |level_bytes| cover(bytes, raised(level_bytes)));
+    raised(level_bytes).map(|it| it.1).collect()
 }
 
 #[cfg(test)]
@@ -101,6 +139,33 @@ mod tests {
             Some(vec![20; 10])
         );
         assert_eq!(units(&[("a", 999), ("b", 999), ("c", 999), ("d", 20)]), Some(vec![80, 80, 80, 20]));
+    }
+
+    /// Divides the same 80 units among hosts, each given by its rack and its room.
+    fn units_in_racks(lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
+        let member = |(host, &(rack, _)): (usize, &(&str, u64))| Member {
+            rack: Some(rack.to_owned()).filter(|rack| !rack.is_empty()),
+            ..Member::new(farside_wire::LenderId(0), ([127, 0, 0, 1], 1).into(), host.to_string(), 0)
+        };
+        let members = Vec::from_iter(lenders.iter().enumerate().map(member));
+        let rooms = lenders.iter().map(|&(_, room)| room * SLAB_UNIT_BYTES + REMNANT_BYTES);
+        let shares = divide_among_racks(80 * SLAB_UNIT_BYTES, &Vec::from_iter(members.iter().zip(rooms)))?;
+        Some(shares.iter().map(|share| share.saturating_sub(REMNANT_BYTES) / SLAB_UNIT_BYTES).collect())
+    }
+
+    #[test]
+    fn a_small_rack_holds_one_whole_copy_as_far_as_it_has_room() {
+        let beside_eight = |room| units_in_racks(&[&[("a", 999); 8][..], &[("b", room); 2]].concat()).unwrap();
+        assert_eq!(beside_eight(999), [17, 17, 17, 17, 17, 17, 17, 17, 45, 45]);
+        assert_eq!(beside_eight(30), [19, 19, 19, 19, 19, 19, 19, 19, 30, 30]);
+        assert_eq!(beside_eight(0), [26, 26, 26, 26, 26, 26, 26, 26, 0, 0]);
+    }
+
+    #[test]
+    fn shares_stay_even_without_racks_in_one_rack_and_in_equal_racks() {
+        for [one, other] in [["", ""], ["a", "a"], ["a", "b"]] {
+            assert_eq!(units_in_racks(&[[(one, 999); 5], [(other, 999); 5]].concat()), Some(vec![20; 10]));
+        }
     }
 
     /// Tops up the same 80 units, given each lender's hold and room.

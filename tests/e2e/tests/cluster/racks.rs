@@ -59,6 +59,42 @@ fn copies_leave_a_shared_rack_when_a_second_one_joins() {
 }
 
 #[test]
+fn a_suspended_jobs_copies_leave_a_shared_rack_too() {
+    let mut cluster = Cluster::start(0, "8MiB");
+    let first = add_rack(&mut cluster, "first", 3);
+    let mut job = Ledger::filled(&cluster, &[]);
+    job.process.signal(Signal::STOP);
+
+    add_rack(&mut cluster, "second", 3);
+    wait_until("the copies to part", || status(&cluster)["survives"] == "rack");
+    lose(&cluster, &first);
+    job.process.signal(Signal::CONT);
+    job.run(&["check", "write", "check"]);
+}
+
+#[test]
+fn a_reservation_keeps_its_copies_in_unequal_racks_while_another_job_waits() {
+    let mut cluster = Cluster::start(0, "8MiB");
+    let large = add_rack(&mut cluster, "large", 7);
+    let small = add_rack(&mut cluster, "small", 2);
+    let mut job = Ledger::start(&cluster, &["--reserve=160MiB"]);
+    job.run(&["check"]);
+    let is_small = |address| small.iter().any(|&lender| cluster.address(lender) == address);
+    let lenders = cluster.status().lenders;
+    let held_bytes: u64 =
+        lenders.iter().filter(|it| is_small(it.address)).map(|it| it.held_bytes + it.used_bytes + it.slack_bytes).sum();
+    assert!(held_bytes >= 160 << 20, "{lenders:#?}");
+    job.run(&["allocate 144", "write"]);
+
+    let waiter = Ledger::start(&cluster, &["--reserve=560MiB"]);
+    waiter.process.wait_for_output("no room yet");
+    job.run(&["write", "check", "write"]);
+    assert_eq!(status(&cluster)["same_rack_bytes"], 0);
+    lose(&cluster, &large);
+    job.run(&["check", "write", "check"]);
+}
+
+#[test]
 fn doctor_warns_if_a_hosts_loss_would_stop_all_writes() {
     let mut cluster = Cluster::start(0, "8MiB");
     ["a", "a", "b", "b"].into_iter().for_each(|host| _ = cluster.add_lender_on(host, "8MiB"));
