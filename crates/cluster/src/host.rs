@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result};
 pub use farside_launch::memory::{MEMINFO, available_bytes, memory_limit_bytes, spare_bytes};
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::process::{Resource, Rlimit, getrlimit, getuid, setrlimit};
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// More descriptors than this only slow down programs that close every possible one.
 const USEFUL_DESCRIPTORS: u64 = 65_536;
@@ -15,11 +18,16 @@ pub fn name() -> String {
 /// A name for this machine that all its containers agree on, whatever each is called, and without asking anyone. It lasts until
 /// the next boot, as does everything that a lender holds.
 pub fn boot_name() -> Result<String> {
-    const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
     /// 48 random bits. Two machines that drew the same would only pass for one.
     const CHARACTERS: usize = 13;
     let id = std::fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
     Ok(format!("boot-{}", String::from_iter(id.trim().chars().take(CHARACTERS))))
+}
+
+/// Whether another file has been mounted over the kernel's boot id. LXC and systemd-nspawn give each container its own so, and
+/// the [`boot_name`] then says nothing of the machine.
+pub fn is_boot_id_covered() -> bool {
+    statfs(BOOT_ID).is_ok_and(|file_system| file_system.f_type != PROC_SUPER_MAGIC)
 }
 
 /// Names this machine's boot, and this process's namespace of processes. `None` if `/proc` does not say.

@@ -1,14 +1,20 @@
 //! Which lenders count as one host when nobody says so with `--host`.
 
+use std::net::TcpListener;
+
 use farside_e2e::{Cluster, Ledger, Run, Running, Signal, command, scratch, skip, wait_until};
 
 /// Starts a lender in a container that has a name of its own, on a machine whose kernel has this boot id.
 fn lend_in_container(cluster: &Cluster, name: &str, boot_id: char) -> Running {
+    lend_in_container_with(cluster, name, boot_id, "--listen=127.0.0.1:0")
+}
+
+fn lend_in_container_with(cluster: &Cluster, name: &str, boot_id: char, options: &str) -> Running {
     let script = r#"hostname "$1" && echo "$2" > "$3" && mount --bind "$3" /proc/sys/kernel/random/boot_id &&
-                    exec farside lend --capacity=256MiB --threads=1 --listen=127.0.0.1:0"#;
+                    exec farside lend --capacity=256MiB --threads=1 $4"#;
     let boot_id = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx".replace('x', &boot_id.to_string());
     let file = cluster.secret_file().with_file_name(name);
-    cluster.command("unshare").args(["-um", "sh", "-c", script, "sh", name, &boot_id]).arg(file).start()
+    cluster.command("unshare").args(["-um", "sh", "-c", script, "sh", name, &boot_id]).arg(file).arg(options).start()
 }
 
 fn has_containers() -> bool {
@@ -59,6 +65,32 @@ fn a_container_that_joins_an_emptied_etcd_shares_the_host_of_one_that_is_not_lis
     wait_until("both to be listed", || cluster.directory().members().is_ok_and(|members| members.len() == 2));
     let status = cluster.farside(&["status"]).success();
     assert!(["first", "second", "two copies need two hosts"].iter().all(|words| status.contains(words)), "{status}");
+}
+
+#[test]
+fn a_container_whose_boot_id_is_a_mount_must_name_its_host() {
+    if !has_containers() {
+        return skip("it needs namespaces for mounts and host names");
+    }
+    let cluster = Cluster::start(0, "8MiB");
+    let forwarder = TcpListener::bind("127.0.0.1:0").unwrap();
+    let on_a_network = format!("--listen=0.0.0.0:0 --advertise={}", forwarder.local_addr().unwrap());
+    let unnamed = lend_in_container_with(&cluster, "unnamed", 'a', &on_a_network);
+    unnamed.wait_for_output("boot id of its own");
+    let outcome = unnamed.finish();
+    assert!(outcome.status != 0 && outcome.stderr.contains("--host"), "{outcome:#?}");
+    assert!(cluster.directory().members().unwrap().is_empty());
+
+    let trial = lend_in_container(&cluster, "trial", 'b');
+    trial.wait_for_output("boot id of its own");
+    trial.wait_for_output("lending");
+
+    let named = lend_in_container_with(&cluster, "named", 'c', &format!("{on_a_network} --host=server"));
+    let plain = cluster.farside(&["lend", "--capacity=8MiB"]).args(on_a_network.split(' ')).start();
+    for lender in [named, plain] {
+        lender.wait_for_output("listening");
+        assert!(!lender.stderr().contains("boot id"), "{}", lender.stderr());
+    }
 }
 
 /// The options of two lenders on this machine: one whose `--host` is the machine's name, and one without.

@@ -51,6 +51,9 @@ const MIN_CAPACITY_BYTES: u64 = 2 * SLAB_UNIT_BYTES;
 const STAYING: &str = "staying past --stop-timeout: it may have the last copy of a job's data, as no lender that it reaches will keep another. \
                        Add a lender or end the job. SIGINT or a second SIGTERM stops it regardless";
 
+const UNKNOWN_MACHINE: &str = "this container has a boot id of its own, so its machine is unknown, and could get both copies of a slab. \
+                               Give --host with that machine's name to all of its lenders";
+
 const EXAMPLES: &str = "\
 Example:
   export FARSIDE_SECRET_FILE=/etc/farside/secret
@@ -153,9 +156,13 @@ pub struct Options {
 
 impl Options {
     /// A loopback port with another public address is behind a forwarder, whose callers cross a network too.
-    fn uses_tls(&self) -> bool {
+    fn is_on_a_network(&self) -> bool {
         let is_loopback = |address: SocketAddr| address.ip().to_canonical().is_loopback();
-        self.tls.unwrap_or(!(is_loopback(self.listen) && self.advertise.is_none_or(is_loopback)))
+        !(is_loopback(self.listen) && self.advertise.is_none_or(is_loopback))
+    }
+
+    fn uses_tls(&self) -> bool {
+        self.tls.unwrap_or(self.is_on_a_network())
     }
 }
 
@@ -174,6 +181,11 @@ pub fn run(options: &Options) -> Result<()> {
         None => (host::boot_name().context("give --host, as the machine is unknown")?, Some(host::name())),
     };
     start_logging(options)?;
+    if options.host.is_none() && host::is_boot_id_covered() {
+        ensure!(!options.is_on_a_network(), "{UNKNOWN_MACHINE}");
+        // Lenders on loopback share a machine whatever they are called, so this can only be a trial.
+        tracing::warn!("{UNKNOWN_MACHINE}");
+    }
 
     let job_bandwidth = options.job_bandwidth.zip(options.job_links.clone());
     let config = Config {
