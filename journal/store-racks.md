@@ -41,5 +41,5 @@ A host without a rack is a rack of its own. So there is one code path, and in a 
 
 ## What is left
 
-- A suspended job's slab that lies within one rack stays there until the job wakes. `status` shows it.
-- Admission knows nothing of racks. A cluster can be filled beyond what a rack's loss would leave room for; `status` and `doctor` then say so.
+- The preference was not enough: see [keeping copies in two racks](store-racks-stay-apart.md), which also has suspended jobs and reservations.
+- A cluster can be filled beyond what a rack's loss would leave room for; `status` and `doctor` then say so.

@@ -1,6 +1,6 @@
 # Lenders in containers on one machine passed for separate hosts
 
-**Status:** mended, except under runtimes that hide the kernel's boot id.
+**Status:** mended. Runtimes that hide the kernel's boot id have [a page of their own](mounted-boot-ids-pass-for-machines.md).
 
 - **Found by:** a test from outside.
 - **How it showed:** two machines ran two lenders each, in containers and without `--host`. One machine died with both copies of some slabs, and the job ended with status 69.
