@@ -9,9 +9,10 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::ffi::c_int;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use farside_abi::{FAR_BASE, FAR_RANGE, PAGE_BYTES};
+use farside_shelter::proc::Stat;
 use farside_shelter::userfault::request;
 use farside_shelter::{Kept, Poller};
 use linux_raw_sys::ioctl::UFFDIO_WRITEPROTECT;
@@ -69,7 +70,9 @@ enum Family {
     Condemned,
 }
 
-/// Whether the process that made a userfaultfd has neither ended nor called `exec`. Nothing of its may be write-protected.
+/// Whether the memory for which a userfaultfd was made still exists. Nothing of it may be write-protected.
+///
+/// It can outlast its process's end or `exec`, so this says nothing of what that process runs now: see [`has_called_exec`].
 pub fn has_memory(userfault: &Kept) -> bool {
     let ask = |userfault: BorrowedFd| {
         let mut unprotect = [FAR_BASE, PAGE_BYTES, 0];
@@ -78,6 +81,17 @@ pub fn has_memory(userfault: &Kept) -> bool {
         result.err().is_none_or(|error| matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EAGAIN)))
     };
     userfault.with(ask).unwrap_or(true)
+}
+
+/// Whether the forked child with this `handle` has become another program. False if `/proc` does not say.
+pub fn has_called_exec(handle: BorrowedFd) -> bool {
+    let flags = || {
+        // This id is in the namespace of `/proc`, whichever that is.
+        let description = std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", handle.as_raw_fd())).ok()?;
+        let process = description.lines().find_map(|line| line.strip_prefix("Pid:"))?.trim();
+        Stat::Flags.in_text::<u32>(&std::fs::read(format!("/proc/{process}/task/{process}/stat")).ok()?)
+    };
+    flags().is_some_and(|flags| flags & libc::PF_FORKNOEXEC.cast_unsigned() == 0)
 }
 
 /// Whether a stopped call may be a fork. The runtime's own are not stopped, so the new process would have no far memory.
@@ -91,7 +105,7 @@ impl Children {
     /// Takes on a process that has the other end of `socket`.
     pub fn admit(&mut self, poller: &Poller, process: i32, socket: OwnedFd) -> io::Result<()> {
         // A process has an entry for each ancestor that serves it.
-        let is_stale = |child: &Child| child.process == process && !child.is_forked();
+        let is_stale = |child: &Child| child.process == process && !child.has_memory();
         let stale: Vec<_> = self.all.iter().filter(|(_, child)| is_stale(child)).map(|(&number, _)| number).collect();
         stale.into_iter().for_each(|number| self.remove(poller, number));
         let handle = rustix::process::pidfd_open(Pid::from_raw(process).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
@@ -176,7 +190,7 @@ impl Children {
         let Some(child @ Child { userfault: Some(userfault), family: Some(cookie), .. }) = self.all.get(&number) else {
             return;
         };
-        if !child.is_forked() {
+        if !child.has_memory() {
             return self.remove(poller, number);
         }
         let is_fault = |userfault: BorrowedFd| {
@@ -211,9 +225,14 @@ impl Children {
 }
 
 impl Child {
+    /// While this holds, somebody may still use the memory with which it came, so its userfaultfd must stay open.
+    fn has_memory(&self) -> bool {
+        self.userfault.as_ref().is_some_and(has_memory)
+    }
+
     /// Whether it is still the process that came, and not another program.
     fn is_forked(&self) -> bool {
-        self.userfault.as_ref().is_some_and(has_memory)
+        self.has_memory() && !self.handle.with(has_called_exec).unwrap_or(false)
     }
 
     /// Does to it what has become of its family.

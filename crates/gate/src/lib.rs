@@ -38,7 +38,7 @@ mod unseen;
 pub use addresses::{LOW_ADDRESSES, main_stacks, usual_range_at};
 pub use bypass::bypass;
 pub use c_library::CLibrary;
-pub use children::{UNSEEN_ADVICE, has_memory, tell_process};
+pub use children::{UNSEEN_ADVICE, has_called_exec, has_memory, tell_process};
 pub use filter::install;
 pub use handing_back::take_calls_back;
 pub use job::{

@@ -65,6 +65,8 @@ pub enum Stat {
     State = 3,
     /// The parent's process id.
     Parent = 4,
+    /// The kernel's `PF_` flags.
+    Flags = 9,
     /// Processor time outside the kernel.
     UserTicks = 14,
     /// Processor time in the kernel.

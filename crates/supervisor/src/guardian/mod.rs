@@ -159,12 +159,15 @@ impl Descendant {
 
     /// Runs `work` with its handle, unless it has called `exec`.
     fn with_process(&self, work: impl FnOnce(BorrowedFd) -> bool) -> bool {
+        let work = |process: BorrowedFd| !farside_gate::has_called_exec(process) && work(process);
         self.process.as_ref().is_some_and(|process| self.has_memory() && process.with(work).unwrap_or(false))
     }
 
     fn has_left_its_memory_behind(&self) -> bool {
         let at_once = Some(&Timespec::default());
-        self.with_process(|process| rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], at_once) == Ok(1))
+        let has_ended =
+            |process: BorrowedFd| rustix::event::poll(&mut [PollFd::new(&process, PollFlags::IN)], at_once) == Ok(1);
+        self.has_memory() && self.process.as_ref().is_some_and(|process| process.with(has_ended).unwrap_or(false))
     }
 
     fn kill(&self) {

@@ -158,6 +158,15 @@ fn a_fork_loses_no_descriptor_to_another_thread() {
 }
 
 #[test]
+fn a_program_that_a_forked_child_becomes_is_refused_nothing_while_the_childs_memory_lingers() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/lingering_memory.c", &[]).stock);
+    let static_tool = Program::compile("workers/lingering_memory.c", &["-static"]).stock;
+    for tool in [&program, &static_tool] {
+        assert_eq!(cluster.run(&["--local-memory=64MiB"], &program).arg(tool).success(), "0 failed\n");
+    }
+}
+
+#[test]
 fn the_child_of_a_second_c_library_is_served() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/second_library.c", &[]));
     assert_eq!(cluster.run(&["--local-memory=48MiB"], program.stock).success(), "0 wrong\n");
