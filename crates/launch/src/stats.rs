@@ -1,6 +1,7 @@
 //! The figures of one run: the file of `--stats`, and the source of a job's metrics and report.
 
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -82,7 +83,7 @@ impl Stats {
         serde_json::to_string_pretty(self).expect("statistics are plain data") + "\n"
     }
 
-    /// Writes the file. A plain file is replaced in one step, so that it is never seen half written.
+    /// Writes the file. A plain file is replaced in one step, so that it is never seen half written. If this fails, the file is as it was.
     pub fn write(&self, path: &Path) -> io::Result<()> {
         let json = self.to_json();
         if !Self::can_replace(path) {
@@ -95,8 +96,20 @@ impl Stats {
         written.and_then(|()| std::fs::rename(&draft, path)).or_else(|error| {
             let _ = std::fs::remove_file(&draft);
             // The folder may be read-only, or the file a mount point. The final figures are worth writing in place.
-            if self.cut_short { Err(error) } else { std::fs::write(path, json) }
+            if self.cut_short { Err(error) } else { self.write_in_place(path) }
         })
+    }
+
+    /// Overwrites a plain file, which is emptied at no time. So on a full disk this fails, and the old figures stay.
+    pub fn write_in_place(&self, path: &Path) -> io::Result<()> {
+        let (json, file) =
+            (self.to_json(), std::fs::File::options().write(true).create(true).truncate(false).open(path)?);
+        // The room is taken first, by blanks, which leave the old text valid.
+        let (old_bytes, new_bytes) = (file.metadata()?.len(), json.len() as u64);
+        let lacking_bytes = usize::try_from(new_bytes.saturating_sub(old_bytes)).expect("at most the text's length");
+        file.write_all_at(&vec![b' '; lacking_bytes], old_bytes)?;
+        file.write_all_at(json.as_bytes(), 0)?;
+        file.set_len(new_bytes)
     }
 
     /// Whether `path` can be written again and again. A pipe or a terminal gets only the final figures.

@@ -3,6 +3,7 @@
 mod agent_restarts;
 mod background_steps;
 mod endings;
+mod learning;
 mod rehearse;
 mod report;
 mod reruns;

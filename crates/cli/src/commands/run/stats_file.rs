@@ -1,11 +1,12 @@
 //! Where `--stats` goes.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 
-use farside_launch::Stats;
+use anyhow::Context;
+use farside_launch::{LoopStats, Stats};
 use rustix::fs::OFlags;
 
 /// As many as the kernel follows.
@@ -26,11 +27,11 @@ pub fn prepare(path: &Path, first: &Stats) -> io::Result<(PathBuf, Option<OwnedF
         let stream = File::options().append(true).open(&path)?;
         return Ok((path, Some(stream.into())));
     }
-    File::create(&path)?;
+    File::options().append(true).create(true).open(&path)?;
     // A link is followed now, so that the file is replaced and not the link.
     let path = path.canonicalize()?;
-    // Where the folder is read-only, the job can still write the file in place at its exit.
-    let _ = first.write(&path);
+    // The folder may be read-only. If the disk is full, it may have room by the job's exit, which says so if it has none.
+    let _ = first.write(&path).or_else(|_| first.write_in_place(&path));
     Ok((path, None))
 }
 
@@ -43,14 +44,33 @@ fn copy_if_it_writes_to(number: RawFd, path: &Path) -> Option<OwnedFd> {
     (writes && (own.st_dev, own.st_ino) == (named.st_dev, named.st_ino)).then_some(copy)
 }
 
-/// What the loops have cost in the run that wrote this file. A job's first run has none to learn from.
-pub fn read_loops(path: &Path) -> anyhow::Result<Vec<farside_launch::LoopStats>> {
-    use anyhow::Context;
+/// What the loops have cost in the run that wrote this file. A job's first run has none to learn from, and neither has one whose
+/// file is empty or cut short, as a full disk or a crash may leave it.
+pub fn read_loops(path: &Path) -> anyhow::Result<Vec<LoopStats>> {
+    /// Every other key may be missing from an older release's file.
+    #[derive(serde::Deserialize)]
+    struct Record {
+        #[serde(rename = "fetched_bytes")]
+        _fetched_bytes: u64,
+        #[serde(default)]
+        loops: Vec<LoopStats>,
+    }
+
     let text = match std::fs::read(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         text => text.with_context(|| format!("cannot read the --learn-from file {}", path.display()))?,
     };
-    let stats: Stats = serde_json::from_slice(&text)
-        .with_context(|| format!("--learn-from {} is not a file that --stats has written", path.display()))?;
-    Ok(stats.loops)
+    let text = String::from_utf8_lossy(&text);
+    // An editor may have added a byte order mark, and a crash may leave zeros for the blocks that were not written.
+    match serde_json::from_str::<Record>(text.trim_start_matches('\u{feff}').trim_end_matches('\0')) {
+        Ok(record) => Ok(record.loops),
+        Err(error) if error.is_eof() => {
+            let warning =
+                format!("--learn-from {} is empty or cut short, so this run learns nothing from it", path.display());
+            let _ = writeln!(io::stderr(), "farside: {warning}");
+            Ok(Vec::new())
+        }
+        Err(error) => Err(error)
+            .with_context(|| format!("--learn-from {} is not a file that --stats has written", path.display())),
+    }
 }
