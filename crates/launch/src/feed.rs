@@ -39,6 +39,10 @@ pub enum Event {
 pub struct Report {
     /// The totals so far.
     pub stats: Stats,
+    /// How much of those has come as sectors of the shared cache.
+    pub sector_bytes: u64,
+    /// How much has been fetched into tuned loops' buffers, or written from them, counting one copy.
+    pub buffered_bytes: u64,
     /// What has been sampled since the last report.
     pub samples: Samples,
     /// About how much more local memory would spare it its repeated faults.

@@ -83,6 +83,12 @@ impl Stats {
         serde_json::to_string_pretty(self).expect("statistics are plain data") + "\n"
     }
 
+    /// The same without the long lists.
+    #[must_use]
+    pub fn totals(self) -> Self {
+        Self { lines: Vec::new(), sections: Vec::new(), loops: Vec::new(), budget: Vec::new(), ..self }
+    }
+
     /// Writes the file. A plain file is replaced in one step, so that it is never seen half written. If this fails, the file is as it was.
     pub fn write(&self, path: &Path) -> io::Result<()> {
         let json = self.to_json();

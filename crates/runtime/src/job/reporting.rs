@@ -103,16 +103,27 @@ impl Job {
     pub(crate) fn report(&self, exit_status: Option<u8>) -> bool {
         // Only the agent can keep a child's sections.
         let is_whole = exit_status.is_some() && !self.place.is_first();
-        let stats = || if is_whole { self.stats() } else { self.totals() };
-        self.place.is_far()
-            && self.reporter.feed.report(&Report {
-                stats: stats(),
-                samples: farside_sampler::take_samples(),
-                shortfall_bytes: self.cache.lines.shortfall_bytes() as u64,
-                exit_status,
-                outlook: self.new_outlook(),
-                hold: None,
-            })
+        if !self.place.is_far() {
+            return false;
+        }
+        let (stats, mut sector_bytes, mut buffered_bytes) = (self.stats(), 0, 0);
+        for section in &stats.sections {
+            match section.kind.as_str() {
+                "shared" => sector_bytes += section.fetched_bytes,
+                "tile" | "fallback" => {}
+                _ => buffered_bytes += section.fetched_bytes + section.written_bytes / 2,
+            }
+        }
+        self.reporter.feed.report(&Report {
+            stats: if is_whole { stats } else { stats.totals() },
+            sector_bytes,
+            buffered_bytes,
+            samples: farside_sampler::take_samples(),
+            shortfall_bytes: self.cache.lines.shortfall_bytes() as u64,
+            exit_status,
+            outlook: self.new_outlook(),
+            hold: None,
+        })
     }
 
     fn new_outlook(&self) -> Option<Outlook> {

@@ -34,7 +34,7 @@ impl Timeline {
 impl Job {
     /// Its statistics without their long lists.
     pub(crate) fn totals(&self) -> Stats {
-        Stats { lines: Vec::new(), sections: Vec::new(), loops: Vec::new(), budget: Vec::new(), ..self.stats() }
+        self.stats().totals()
     }
 
     pub(super) fn stats(&self) -> Stats {

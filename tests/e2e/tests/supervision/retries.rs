@@ -48,6 +48,22 @@ fn a_job_that_thrashes_for_too_long_ends_and_frees_its_memory() {
 }
 
 #[test]
+fn sweeps_that_wait_for_a_narrow_link_are_not_ended_for_thrashing() {
+    let (cluster, folder) = (Cluster::with_options(2, &["--capacity=384MiB", "--bandwidth=20MiB/s"], false), scratch());
+    let program = Program::compile("sweeps.c", &[]);
+    let jobs = [program.far.clone(), program.tune(&["32", "1"])].map(|program| {
+        let stats = folder.path().join(program.file_name().unwrap()).with_added_extension("json");
+        let options = ["--local-memory=48MiB", "--max-thrashing=1s", "--stats", stats.to_str().unwrap()];
+        (cluster.run(&options, program).args(["96", "15"]).start(), stats)
+    });
+    for (job, stats) in jobs {
+        let outcome = job.finish();
+        let stats: Stats = serde_json::from_slice(&std::fs::read(stats).unwrap()).unwrap();
+        assert!(outcome.status == 0 && stats.thrashing_seconds == 0.0, "{outcome:#?}");
+    }
+}
+
+#[test]
 fn steps_that_thrash_side_by_side_count_once() {
     let cluster = Cluster::start(3, "1GiB");
     let mut job = cluster.run(&["--local-memory=160MiB", "--max-thrashing=16s", "--name=crowd"], "sh");

@@ -77,7 +77,7 @@ fn python_is_named_by_the_line_of_the_script_and_the_function_that_it_calls() {
     let line = 1 + std::fs::read_to_string(&script).unwrap().lines().position(|it| it.ends_with("to blame")).unwrap();
     let job = cluster.run(&["--local-memory=64MiB"], "/usr/bin/python3").arg(script).start();
     job.wait_for_output(&format!("at thrasher.py:{line} ("));
-    assert!(["times as slow", "choices in random),"].iter().all(|it| job.stderr().contains(it)), "{}", job.stderr());
+    assert!(["% of its time", "choices in random),"].iter().all(|it| job.stderr().contains(it)), "{}", job.stderr());
 }
 
 fn report(file: &Path) -> String {

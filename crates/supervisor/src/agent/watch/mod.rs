@@ -6,6 +6,7 @@ mod children;
 mod holding;
 mod image;
 mod outcome;
+mod period;
 mod pulses;
 mod python;
 mod stacks;
@@ -28,9 +29,10 @@ use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::remedy::more_memory;
 use children::Children;
 use outcome::Outcome;
+use period::{Period, Traffic};
 use pulses::{Pulse, Pulses};
 use stacks::Program;
-use thrashing::{Detector, Period};
+use thrashing::Detector;
 use threads::Threads;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(500);
@@ -311,10 +313,8 @@ struct Analyst {
     findings: Findings,
     keeps_lines: bool,
     elapsed_seconds: f64,
-    /// What it has fetched and written.
-    moved_bytes: u64,
-    /// The part of those that has come as sectors.
-    sector_bytes: u64,
+    /// Up to the last report.
+    traffic: Traffic,
     /// Since the report before the last it has mostly waited for far memory, and moved none.
     is_stalled: bool,
     /// See [`Pulse::busy_threads`].
@@ -338,8 +338,7 @@ impl Analyst {
             findings: Findings::default(),
             keeps_lines,
             elapsed_seconds: 0.0,
-            moved_bytes: 0,
-            sector_bytes: 0,
+            traffic: Traffic::default(),
             is_stalled: false,
             busy_threads: 0.0,
             line: None,
@@ -359,21 +358,20 @@ impl Analyst {
     }
 
     /// Returns the seconds since the last report, if the program has thrashed in them.
-    fn study(&mut self, Report { stats, samples, exit_status, .. }: &Report) -> Option<f64> {
+    fn study(&mut self, report: &Report) -> Option<f64> {
+        let Report { stats, samples, exit_status, .. } = report;
         let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
-        let shared = stats.sections.iter().filter(|section| section.kind == "shared");
-        let sector_bytes = shared.map(|section| section.fetched_bytes).sum();
+        let traffic = Traffic::of(report);
         let mut period = Period {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
             program_seconds: seconds(self.threads.program_ns(&samples.threads)),
             costs: samples.costs,
-            has_fetched_sectors: std::mem::replace(&mut self.sector_bytes, sector_bytes) != sector_bytes,
+            traffic: traffic.since(std::mem::replace(&mut self.traffic, traffic)),
             ..Period::default()
         };
         self.elapsed_seconds += period.wall_seconds;
-        let moved_bytes = stats.fetched_bytes + stats.written_bytes;
-        let has_moved_data = std::mem::replace(&mut self.moved_bytes, moved_bytes) != moved_bytes;
-        if self.keeps_lines || period.is_bad() {
+        let has_moved_data = !period.traffic.is_empty();
+        if self.keeps_lines || thrashing::is_bad(&period) {
             self.program.expect_changes();
             for sample in &samples.stacks {
                 let Some(site) = self.program.site(sample) else { continue };

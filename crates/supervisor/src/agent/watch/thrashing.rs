@@ -1,82 +1,21 @@
 //! When a job is thrashing, and what to tell its user. It has no clock and does no I/O.
+//!
+//! **Invariant: an estimate of the job's time in local memory can only bring a notice.** It is never printed, and it neither ends nor
+//! grows a job: see journal/thrashing-is-measured.md.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use farside_launch::{Cost, Costs};
+use farside_launch::Costs;
 
+use super::period::Period;
 use crate::remedy::{cause, remedy};
 
 /// The verdict is on the last this many seconds.
 const WINDOW_SECONDS: f64 = 5.0;
-/// How many seconds of each kind a job may spend for each second in its own code. It thrashes if together they take
-/// more than this allows. A tuned loop's cache misses move into its look-ahead, so a join that is as fast as in local
-/// memory spends five times as long there as in its own code. Faults and misses it hardly has.
-const TOLERATED: [(Cost, f64); 5] = [
-    (Cost::FaultTime, 2.0),
-    (Cost::MissTime, 2.0),
-    (Cost::LookAheadTime, 10.0),
-    (Cost::RuntimeTime, 10.0),
-    (Cost::WaitTime, 20.0),
-];
-/// So much look-ahead, for each second in the program, is work that it would do in local memory too.
-const OWN_LOOK_AHEAD: f64 = 5.0;
-/// Code that uses sectors takes so many times as long for its own work, since its checks and hits are not sampled. Its look-ahead
-/// spares it nothing. See journal/warning-of-a-slow-job.md.
-const SECTORS_FACTOR: f64 = 2.0;
 /// A job that has taken this many times as long as in local memory says so, however that came about, once it has run for two windows.
 const SLOW: f64 = 3.0;
-/// Far memory must also keep at least this many threads busy. A job that mostly sleeps is not held up by far memory.
-const LEAST_BUSY_THREADS: f64 = 0.4;
 /// Each line is named once, and two notices are at least this far apart.
 const QUIET_SECONDS: f64 = 10.0;
-
-/// The time between two of the job's reports.
-#[derive(Clone, Default)]
-pub struct Period {
-    pub wall_seconds: f64,
-    /// In the program's own code, summed over threads.
-    pub program_seconds: f64,
-    /// Waiting for far memory or running Farside's code, summed over threads.
-    pub costs: Costs,
-    /// A slice has fetched sectors ahead, so code may be using those without a miss.
-    pub has_fetched_sectors: bool,
-    pub lines: BTreeMap<String, Costs>,
-}
-
-impl Period {
-    pub fn overhead_seconds(&self) -> f64 {
-        self.costs.time_ns() as f64 / 1e9
-    }
-
-    /// Whether its lines may have to be named.
-    pub fn is_bad(&self) -> bool {
-        self.is_severe() || self.wall_seconds > SLOW * self.local_seconds()
-    }
-
-    fn is_severe(&self) -> bool {
-        self.due_seconds() > self.program_seconds
-    }
-
-    /// The time, summed over threads, that its work would take in local memory too.
-    fn own_seconds(&self) -> f64 {
-        if self.costs[Cost::SharedMisses] > 0 || self.has_fetched_sectors {
-            return self.program_seconds / SECTORS_FACTOR;
-        }
-        self.program_seconds + (self.costs[Cost::LookAheadTime] as f64 / 1e9).min(OWN_LOOK_AHEAD * self.program_seconds)
-    }
-
-    /// How long it would have lasted in local memory. Time in which all threads slept stays as it is.
-    fn local_seconds(&self) -> f64 {
-        let busy_seconds = self.program_seconds + self.overhead_seconds();
-        let threads = (busy_seconds / self.wall_seconds).max(1.0);
-        self.wall_seconds - (busy_seconds - self.own_seconds()) / threads
-    }
-
-    /// The time in its own code that a healthy job would have for these costs.
-    fn due_seconds(&self) -> f64 {
-        TOLERATED.iter().map(|&(cost, ratio)| self.costs[cost] as f64 / 1e9 / ratio).sum()
-    }
-}
 
 #[derive(Default)]
 pub struct Detector {
@@ -85,6 +24,7 @@ pub struct Detector {
     quiet_seconds: f64,
     /// Since the job's start.
     wall_seconds: f64,
+    far_seconds: f64,
     local_seconds: f64,
     /// The wall time that each line has cost in bad periods, and in which ways.
     delays: BTreeMap<String, (f64, Costs)>,
@@ -94,8 +34,9 @@ impl Detector {
     pub fn add(&mut self, period: Period) {
         self.quiet_seconds -= period.wall_seconds;
         self.wall_seconds += period.wall_seconds;
+        self.far_seconds += period.far_seconds();
         self.local_seconds += period.local_seconds();
-        if period.is_bad() && self.blamed.is_empty() {
+        if is_bad(&period) && self.blamed.is_empty() {
             let all_ns = period.lines.values().map(Costs::time_ns).sum::<u64>().max(1);
             for (site, &costs) in &period.lines {
                 let (seconds, sum) = self.delays.entry(site.clone()).or_default();
@@ -112,8 +53,7 @@ impl Detector {
     pub fn is_thrashing(&self) -> bool {
         let wall_seconds = self.sum(|period| period.wall_seconds);
         wall_seconds >= WINDOW_SECONDS
-            && self.sum(Period::overhead_seconds) >= LEAST_BUSY_THREADS * wall_seconds
-            && self.sum(Period::due_seconds) > self.sum(|period| period.program_seconds)
+            && self.sum(Period::due_seconds) > self.sum(Period::healthy_seconds)
             // A short, sharp stall in a healthy job is not enough.
             && self.sum(|period| if period.is_severe() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0
     }
@@ -135,11 +75,11 @@ impl Detector {
         let worst = lines.into_iter().max_by_key(|(_, costs)| costs.time_ns()).filter(|_| all_ns > 0);
         let blame =
             worst.map_or(String::new(), |(site, costs)| blame(site, costs, costs.time_ns() as f64 / all_ns as f64));
-        let slowdown = self.slowdown();
+        let percent = self.far_percent();
         let is_new = self.blamed.insert(worst.map_or("", |(site, _)| site).to_owned());
         is_new.then(|| {
             self.quiet_seconds = QUIET_SECONDS;
-            format!("this job is thrashing, and is now about {slowdown:.0} times as slow as in local memory{blame}")
+            format!("this job is thrashing: {percent:.0}% of its time now goes to far memory{blame}")
         })
     }
 
@@ -153,21 +93,24 @@ impl Detector {
         let (site, &(seconds, costs)) = self.delays.iter().max_by(|one, other| one.1.0.total_cmp(&other.1.0))?;
         self.blamed.insert(site.clone());
         let blame = blame(site, costs, seconds / all_seconds);
-        Some(format!(
-            "this job is thrashing, and has so far taken about {slowdown:.0} times as long as in local memory{blame}"
-        ))
+        let percent = (100.0 * self.far_seconds / self.wall_seconds).floor();
+        Some(format!("this job is thrashing: {percent:.0}% of its time so far has gone to far memory{blame}"))
     }
 
-    /// Of the window's severe periods. A thread's own time is known only to a hundredth.
-    fn slowdown(&self) -> f64 {
+    /// Of the window's severe periods.
+    fn far_percent(&self) -> f64 {
         let sum = |figure: fn(&Period) -> f64| self.sum(|period| if period.is_severe() { figure(period) } else { 0.0 });
-        let busy_seconds = sum(|period| period.program_seconds + period.overhead_seconds());
-        busy_seconds / sum(Period::own_seconds).max(busy_seconds / 100.0)
+        (100.0 * sum(Period::far_seconds) / sum(|period| period.wall_seconds)).floor()
     }
 
     fn sum(&self, figure: impl Fn(&Period) -> f64) -> f64 {
         self.window.iter().map(figure).sum()
     }
+}
+
+/// Whether the period's lines may have to be named.
+pub fn is_bad(period: &Period) -> bool {
+    period.is_severe() || period.wall_seconds > SLOW * period.local_seconds()
 }
 
 /// Names the line that has this `share` of the delay.
@@ -178,6 +121,9 @@ fn blame(site: &str, costs: Costs, share: f64) -> String {
 
 #[cfg(test)]
 mod tests {
+    use farside_launch::Cost;
+
+    use super::super::period::Traffic;
     use super::*;
 
     /// A second of a healthy join, and of four kinds of trouble: the percentages of its threads' time in the
@@ -188,24 +134,27 @@ mod tests {
     const LOOKS_AHEAD: [u64; 6] = [4, 4, 88, 4, 0, 0];
     const WAITS: [u64; 6] = [1, 4, 0, 95, 0, 0];
 
+    /// A second in which every trip to the lenders moves little.
+    fn second(threads: u64, percentages: [u64; 6], site: &str) -> Period {
+        let [program_ns, times @ ..] = percentages.map(|percent| threads * percent * 10_000_000);
+        let mut costs = Costs::default();
+        Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
+        (costs[Cost::Faults], costs[Cost::FetchRounds]) = (1000, 1000);
+        let (program_seconds, lines) = (program_ns as f64 / 1e9, [(site.to_owned(), costs)].into());
+        Period { wall_seconds: 1.0, program_seconds, costs, lines, traffic: Traffic::default() }
+    }
+
+    /// After a minute of such seconds: whether the job is thrashing, and what it says.
+    fn verdict(period: &Period) -> (bool, Option<String>) {
+        let mut detector = Detector::default();
+        (0..60).for_each(|_| detector.add(period.clone()));
+        (detector.is_thrashing(), detector.notice())
+    }
+
     /// Replays phases of `(seconds, busy threads, percentages, line)`. Returns each notice, after its time.
     fn notices(phases: &[(usize, u64, [u64; 6], &str)]) -> Vec<(u32, String)> {
-        let periods = phases.iter().flat_map(|&(seconds, threads, percentages, site)| {
-            let [program_ns, times @ ..] = percentages.map(|percent| threads * percent * 10_000_000);
-            let mut costs = Costs::default();
-            Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
-            let lines = [(site.to_owned(), costs)].into();
-            vec![
-                Period {
-                    wall_seconds: 1.0,
-                    program_seconds: program_ns as f64 / 1e9,
-                    costs,
-                    lines,
-                    ..Period::default()
-                };
-                seconds
-            ]
-        });
+        let periods =
+            phases.iter().flat_map(|&(seconds, threads, shares, site)| vec![second(threads, shares, site); seconds]);
         let mut detector = Detector::default();
         let step = |(second, period)| {
             detector.add(period);
@@ -228,7 +177,7 @@ mod tests {
     #[test]
     fn the_notice_tells_a_slow_job_from_a_hopeless_one() {
         for (percentages, words) in
-            [([25, 0, 0, 0, 0, 75], "about 4 times"), (MISSES, "about 7 times"), (FAULTS, "about 100 times")]
+            [([25, 0, 0, 0, 0, 75], "75% of its time"), (MISSES, "95% of its time"), (FAULTS, "99% of its time")]
         {
             let said = notices(&[(10, 1, percentages, "a.c:2")]);
             assert!(said[0].1.contains(words), "{said:?}");
@@ -239,7 +188,7 @@ mod tests {
     fn a_job_at_over_three_times_its_local_time_says_so_although_no_moment_is_severe() {
         let (slow, slower) = ([30, 30, 0, 40, 0, 0], [15, 35, 0, 50, 0, 0]);
         let said = notices(&[(8, 16, JOIN, "a.c:2"), (5, 16, slow, "a.c:3"), (100, 1, slower, "a.c:4")]);
-        assert!(matches!(&said[..], [(_, text)] if text.contains("3 times") && text.contains("at a.c:4")), "{said:?}");
+        assert!(matches!(&said[..], [(_, text)] if text.contains("so far") && text.contains("at a.c:4")), "{said:?}");
         assert_eq!(notices(&[(100, 16, [35, 25, 0, 40, 0, 0], "a.c:2")]), []);
     }
 
@@ -247,10 +196,35 @@ mod tests {
     fn the_look_ahead_of_general_code_is_not_taken_for_the_programs_own_work() {
         let mut period = Period { wall_seconds: 1.0, program_seconds: 0.4, ..Period::default() };
         period.costs[Cost::LookAheadTime] = 600_000_000;
-        assert!(!period.is_bad());
-        assert!(Period { has_fetched_sectors: true, ..period.clone() }.is_bad());
+        assert!(!is_bad(&period));
+        assert!(is_bad(&Period { traffic: Traffic { sector_bytes: 64, ..Traffic::default() }, ..period.clone() }));
         period.costs[Cost::SharedMisses] = 1;
-        assert!(period.is_bad());
+        assert!(is_bad(&period));
+    }
+
+    #[test]
+    fn a_scan_of_packed_fields_that_waits_for_its_link_is_left_in_peace() {
+        let bytes = 100 << 20;
+        let traffic = Traffic { fetched_bytes: bytes, buffered_bytes: bytes, ..Traffic::default() };
+        assert_eq!(verdict(&Period { traffic, ..second(1, WAITS, "a.c:2") }), (false, None));
+    }
+
+    #[test]
+    fn a_job_that_moves_its_data_in_bulk_never_counts_as_thrashing_however_slow_it_is() {
+        let gathers = Traffic { fetched_bytes: 20 << 20, buffered_bytes: 20 << 20, ..Traffic::default() };
+        let sweeps = Traffic { fetched_bytes: 200 << 20, fault_bytes: 200 << 20, ..Traffic::default() };
+        let fills = Traffic { written_bytes: 400 << 20, ..Traffic::default() };
+        for (traffic, percentages) in [(gathers, WAITS), (gathers, LOOKS_AHEAD), (sweeps, FAULTS), (fills, FAULTS)] {
+            assert!(!verdict(&Period { traffic, ..second(1, percentages, "a.c:2") }).0, "{traffic:?}");
+        }
+        let (_, said) = verdict(&Period { traffic: sweeps, ..second(1, FAULTS, "a.c:2") });
+        assert!(said.is_some_and(|text| text.contains("so far") && text.contains("at a.c:2")));
+    }
+
+    #[test]
+    fn time_asleep_counts_as_healthy() {
+        assert_eq!(verdict(&second(1, [3, 0, 0, 0, 0, 55], "a.c:2")), (false, None));
+        assert!(verdict(&second(1, [3, 0, 0, 0, 0, 80], "a.c:2")).0);
     }
 
     #[test]
