@@ -37,6 +37,8 @@ pub struct Traffic {
     pub fetched_bytes: u64,
     pub fault_bytes: u64,
     pub written_bytes: u64,
+    pub faults: u64,
+    pub fetch_rounds: u64,
     /// Code may be using these without a miss.
     pub sector_bytes: u64,
     pub buffered_bytes: u64,
@@ -45,13 +47,9 @@ pub struct Traffic {
 impl Traffic {
     /// Since the job's start.
     pub fn of(report: &Report) -> Self {
-        let &Report {
-            stats: Stats { fetched_bytes, fault_bytes, written_bytes, .. },
-            sector_bytes,
-            buffered_bytes,
-            ..
-        } = report;
-        Self { fetched_bytes, fault_bytes, written_bytes, sector_bytes, buffered_bytes }
+        let Stats { fetched_bytes, fault_bytes, written_bytes, faults, fetch_rounds, .. } = report.stats;
+        let &Report { sector_bytes, buffered_bytes, .. } = report;
+        Self { fetched_bytes, fault_bytes, written_bytes, faults, fetch_rounds, sector_bytes, buffered_bytes }
     }
 
     pub fn since(self, earlier: Self) -> Self {
@@ -59,6 +57,8 @@ impl Traffic {
             fetched_bytes: self.fetched_bytes.saturating_sub(earlier.fetched_bytes),
             fault_bytes: self.fault_bytes.saturating_sub(earlier.fault_bytes),
             written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
+            faults: self.faults.saturating_sub(earlier.faults),
+            fetch_rounds: self.fetch_rounds.saturating_sub(earlier.fetch_rounds),
             sector_bytes: self.sector_bytes.saturating_sub(earlier.sector_bytes),
             buffered_bytes: self.buffered_bytes.saturating_sub(earlier.buffered_bytes),
         }
@@ -129,11 +129,11 @@ impl Period {
     }
 
     fn is_bulk(&self, cost: Cost) -> bool {
-        let Traffic { fetched_bytes, fault_bytes, written_bytes, .. } = self.traffic;
+        let Traffic { fetched_bytes, fault_bytes, written_bytes, faults, fetch_rounds, .. } = self.traffic;
         let asked_bytes = fetched_bytes.saturating_sub(fault_bytes) + written_bytes / 2;
-        let are_rounds_large = asked_bytes > self.costs[Cost::FetchRounds] * BULK_ROUND_BYTES;
+        let are_rounds_large = asked_bytes > fetch_rounds * BULK_ROUND_BYTES;
         match cost {
-            Cost::FaultTime => fault_bytes + written_bytes / 2 > self.costs[Cost::Faults] * BULK_FAULT_BYTES,
+            Cost::FaultTime => fault_bytes + written_bytes / 2 > faults * BULK_FAULT_BYTES,
             Cost::WaitTime => are_rounds_large,
             Cost::LookAheadTime | Cost::RuntimeTime => {
                 are_rounds_large && asked_bytes as f64 > self.seconds(cost) * BULK_BYTES_PER_SECOND
@@ -146,7 +146,7 @@ impl Period {
     fn own_seconds(&self) -> f64 {
         let spared_seconds = self.traffic.buffered_bytes as f64 * BUFFERED_SECONDS_PER_BYTE
             + (self.traffic.written_bytes / 2) as f64 * WRITTEN_SECONDS_PER_BYTE;
-        if self.costs[Cost::SharedMisses] > 0 || self.traffic.sector_bytes > 0 {
+        if self.traffic.sector_bytes > 0 {
             return spared_seconds + self.program_seconds / SECTORS_FACTOR;
         }
         spared_seconds

@@ -134,14 +134,17 @@ mod tests {
     const LOOKS_AHEAD: [u64; 6] = [4, 4, 88, 4, 0, 0];
     const WAITS: [u64; 6] = [1, 4, 0, 95, 0, 0];
 
+    fn trips() -> Traffic {
+        Traffic { faults: 1000, fetch_rounds: 1000, ..Traffic::default() }
+    }
+
     /// A second in which every trip to the lenders moves little.
     fn second(threads: u64, percentages: [u64; 6], site: &str) -> Period {
         let [program_ns, times @ ..] = percentages.map(|percent| threads * percent * 10_000_000);
         let mut costs = Costs::default();
         Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
-        (costs[Cost::Faults], costs[Cost::FetchRounds]) = (1000, 1000);
         let (program_seconds, lines) = (program_ns as f64 / 1e9, [(site.to_owned(), costs)].into());
-        Period { wall_seconds: 1.0, program_seconds, costs, lines, traffic: Traffic::default() }
+        Period { wall_seconds: 1.0, program_seconds, costs, lines, traffic: trips() }
     }
 
     /// After a minute of such seconds: whether the job is thrashing, and what it says.
@@ -197,23 +200,21 @@ mod tests {
         let mut period = Period { wall_seconds: 1.0, program_seconds: 0.4, ..Period::default() };
         period.costs[Cost::LookAheadTime] = 600_000_000;
         assert!(!is_bad(&period));
-        assert!(is_bad(&Period { traffic: Traffic { sector_bytes: 64, ..Traffic::default() }, ..period.clone() }));
-        period.costs[Cost::SharedMisses] = 1;
-        assert!(is_bad(&period));
+        assert!(is_bad(&Period { traffic: Traffic { sector_bytes: 64, ..trips() }, ..period }));
     }
 
     #[test]
     fn a_scan_of_packed_fields_that_waits_for_its_link_is_left_in_peace() {
         let bytes = 100 << 20;
-        let traffic = Traffic { fetched_bytes: bytes, buffered_bytes: bytes, ..Traffic::default() };
+        let traffic = Traffic { fetched_bytes: bytes, buffered_bytes: bytes, ..trips() };
         assert_eq!(verdict(&Period { traffic, ..second(1, WAITS, "a.c:2") }), (false, None));
     }
 
     #[test]
     fn a_job_that_moves_its_data_in_bulk_never_counts_as_thrashing_however_slow_it_is() {
-        let gathers = Traffic { fetched_bytes: 20 << 20, buffered_bytes: 20 << 20, ..Traffic::default() };
-        let sweeps = Traffic { fetched_bytes: 200 << 20, fault_bytes: 200 << 20, ..Traffic::default() };
-        let fills = Traffic { written_bytes: 400 << 20, ..Traffic::default() };
+        let gathers = Traffic { fetched_bytes: 20 << 20, buffered_bytes: 20 << 20, ..trips() };
+        let sweeps = Traffic { fetched_bytes: 200 << 20, fault_bytes: 200 << 20, ..trips() };
+        let fills = Traffic { written_bytes: 400 << 20, ..trips() };
         for (traffic, percentages) in [(gathers, WAITS), (gathers, LOOKS_AHEAD), (sweeps, FAULTS), (fills, FAULTS)] {
             assert!(!verdict(&Period { traffic, ..second(1, percentages, "a.c:2") }).0, "{traffic:?}");
         }
