@@ -297,3 +297,19 @@ fn the_shipped_files_let_a_lender_with_a_last_copy_stay() {
     let grace = pods.lines().find_map(|line| line.trim().strip_prefix("terminationGracePeriodSeconds: ")).unwrap();
     assert!(grace.parse::<u64>().unwrap() >= 24 * 3600);
 }
+
+#[test]
+fn a_lender_that_is_a_containers_first_process_stops_when_told_to_while_it_waits_for_etcd() {
+    const CONTAINER: [&str; 4] = ["--map-root-user", "--pid", "--fork", "--kill-child"];
+    if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return farside_e2e::skip("this machine forbids `unshare --pid`");
+    }
+    let mut cluster = farside_e2e::Cluster::start(0, "8MiB");
+    cluster.etcd.kill();
+    let lend = ["farside", "lend", "--capacity=8MiB", "--threads=1", "--host=a", "--listen=127.0.0.1:0"];
+    let container = cluster.command("unshare").args(CONTAINER).args(lend).start();
+    container.wait_for_output("listening");
+    let lender = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.pid())).unwrap();
+    farside_e2e::signal(lender.trim().parse().unwrap(), farside_e2e::Signal::TERM);
+    assert_eq!(container.finish().status, 128 + libc::SIGTERM);
+}

@@ -13,6 +13,7 @@ use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,7 @@ use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
 use sizing::{Limits, Sizing, Stage, Warnings};
 
+const STOP_SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
 /// The longest time between two looks at the jobs, the signals and the machine's memory.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -167,6 +169,11 @@ impl Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
+    // Until it has joined it holds nothing, and may end at once. A container's first process gets only the signals that it handles.
+    let is_starting = Arc::new(AtomicBool::new(true));
+    for signal in STOP_SIGNALS {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::clone(&is_starting))?;
+    }
     let (directory, secret) = (options.cluster.directory()?, cluster::secret()?);
     check_capacity(options.capacity, 1)?;
     let (asked, limit_bytes) = (options.threads.map(NonZeroUsize::get), workers::limit_bytes(&options.meminfo));
@@ -228,7 +235,8 @@ pub fn run(options: &Options) -> Result<()> {
         await_address(&member, &secret);
     }
     let registration = await_directory(|| directory.register_lender(&record));
-    let signals = Signals::new([SIGINT, SIGTERM])?;
+    let signals = Signals::new(STOP_SIGNALS)?;
+    is_starting.store(false, Ordering::SeqCst);
     if options.metrics.is_some() {
         readiness.watch(member.id, options.cluster.directory()?, cluster::secret()?);
     }
