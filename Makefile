@@ -25,6 +25,13 @@ COMPLETIONS = $(DESTDIR)$(PREFIX)/share/bash-completion/completions/farside
 GDB_SETTINGS = $(DESTDIR)/etc/gdb/gdbinit.d/farside$(subst /,-,$(PREFIX)).gdb
 GDB_TRUST = add-auto-load-safe-path $(PREFIX)/lib/farside/libfarside_runtime.so
 
+# Make and the shell would split such a path, and `uninstall` would delete what its first word names.
+ifneq ($(filter install uninstall,$(MAKECMDGOALS)),)
+ifneq ($(words $(HOME_OF_TOOLS)),1)
+$(error PREFIX and DESTDIR may have no blanks, but are "$(PREFIX)" and "$(DESTDIR)". Give another PREFIX)
+endif
+endif
+
 # In every check, a rewrite that does not verify fails `farside tune`.
 quick test soak regress: export STRICT_FARSIDE_REWRITES = 1
 
@@ -82,7 +89,8 @@ install: $(if $(SUDO_USER),,build)
 	@echo "Installed $(COMMANDS) in $(PREFIX)/bin. Next: farside doctor"
 
 uninstall:
-	rm -rf $(HOME_OF_TOOLS) $(addprefix $(DESTDIR)$(PREFIX)/bin/,$(COMMANDS)) $(COMPLETIONS) $(GDB_SETTINGS)
+	rm -rf $(HOME_OF_TOOLS)
+	rm -f $(addprefix $(DESTDIR)$(PREFIX)/bin/,$(COMMANDS)) $(COMPLETIONS) $(GDB_SETTINGS)
 
 clean:
 	rm -rf target

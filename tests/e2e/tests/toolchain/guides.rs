@@ -74,3 +74,15 @@ fn the_demo_checks_the_answer_and_prints_the_slowdown() {
     let output = command(root().join("scripts/demo")).args(["--mb=128", "rollup"]).success();
     assert!(output.contains("Same answer") && output.contains("Slowdowns: rollup"), "{output}");
 }
+
+#[test]
+fn uninstalling_from_a_prefix_with_a_blank_is_refused_and_deletes_nothing() {
+    let folder = scratch();
+    let neighbour = folder.path().join("tools");
+    std::fs::create_dir(&neighbour).unwrap();
+    let mut make = command("make");
+    make.arg("-C").arg(root()).arg("uninstall").arg(format!("PREFIX={} 2027", neighbour.display()));
+    let outcome = make.finish();
+    assert!(neighbour.exists());
+    outcome.failure(2, &["no blanks"]);
+}
