@@ -60,7 +60,10 @@ pub fn presence(
     // The lenders' leases may have lapsed with the job's.
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
     let (reports, agent) = (|| answers.iter().flatten(), caller.call(job.id, job.agent_address));
-    let is_heard = reports().any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id));
+    // Lenders report the silence only of jobs that hold something. Of any other, a stopped agent is the better sign.
+    let is_heard = reports()
+        .filter(|report| agent == Presence::Unknown || report.holders.contains(&job.id))
+        .any(|report| report.connected.contains(&job.id) && !report.silent.contains(&job.id));
     let is_connected = reports().any(|report| report.connected.contains(&job.id));
     // Lenders of another release cannot be asked, but they still take the notice of an exit from etcd.
     let may_be_connected = answers.iter().any(|it| it.as_ref().is_err_and(|it| it.kind() == ErrorKind::Unsupported))
