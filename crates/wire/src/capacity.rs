@@ -1,6 +1,6 @@
 //! How much a cluster can hold, given that a slab's two copies never share a host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::SLAB_UNIT_BYTES;
@@ -107,6 +107,22 @@ pub fn most_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
 pub fn grantable_bytes(lenders: &[(&str, u64)]) -> u64 {
     let most_bytes = most_heap_bytes(lenders);
     most_bytes - margin_bytes(most_bytes, lenders.len())
+}
+
+/// The heap that the manual's rule for sizing allows on these lenders, each a host and a size. Jobs are granted that much in
+/// arrays of any size and order.
+pub fn sized_heap_bytes(lenders: &[(&str, u64)]) -> u64 {
+    let hosts = BTreeSet::from_iter(lenders.iter().map(|&(host, _)| host));
+    sized_heap_bytes_with(lenders, if hosts.len() < lenders.len() { 2 } else { 1 })
+}
+
+/// The heap that this rule allows, if it leaves out the largest lender so many times.
+pub fn sized_heap_bytes_with(lenders: &[(&str, u64)], spare_lenders: u64) -> u64 {
+    let sizes = lenders.iter().map(|&(_, bytes)| bytes);
+    let usable_bytes = sizes.clone().sum::<u64>().saturating_sub(spare_lenders * sizes.max().unwrap_or(0));
+    let tenths = if lenders.len() == 4 { 23 } else { 21 };
+    // A host may have more than the others can match.
+    usable_bytes.min(2 * most_heap_bytes(lenders)) * 10 / tenths
 }
 
 /// The part of the most heap that so many lenders could hold which is not granted.

@@ -27,7 +27,7 @@ mod whereabouts;
 
 pub use capacity::{
     SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, grantable_bytes, margin_bytes, most_heap_bytes,
-    repairable_bytes, two_copies_bytes,
+    repairable_bytes, sized_heap_bytes, sized_heap_bytes_with, two_copies_bytes,
 };
 pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};

@@ -90,7 +90,7 @@ pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
 fn check_size(job: &JobRecord, roster: &[LenderRecord]) -> Result<()> {
     let empty: Vec<_> = roster.iter().map(|it| (it.member.host.as_str(), it.max_capacity_bytes)).collect();
     ensure!(
-        shares::divide(job.reserved_bytes, &empty).is_some(),
+        shares::fits(job.reserved_bytes, &empty),
         "even the empty cluster has no room for two copies of {} and for their repair. Lower --reserve, or add lenders",
         show_size(job.reserved_bytes)
     );
@@ -211,7 +211,7 @@ impl Waiter {
         let returning =
             draining.iter().filter(|it| it.capacity_bytes > 0).map(|it| (it.host.as_str(), it.capacity_bytes));
         let whole: Vec<_> = empty.iter().copied().chain(returning).collect();
-        if shares::divide(job.reserved_bytes, &empty).is_none() || job.reserved_bytes > most_heap_bytes(&whole) {
+        if !shares::fits(job.reserved_bytes, &empty) || job.reserved_bytes > most_heap_bytes(&whole) {
             let Ok(roster) = directory.roster() else { return silence() };
             let (now, size) = (Instant::now(), check_size(&job, &roster));
             self.too_large_since = before.too_large_since.or(Some(now));
@@ -367,7 +367,7 @@ fn divide(bytes: u64, lenders: &[(&Member, Option<&Report>)], gone: &[JobId]) ->
     }
     let serving = lenders.iter().filter(|(it, _)| !it.draining);
     let rooms = serving.map(|(it, report)| (*it, report.map_or(0, room_bytes)));
-    shares::divide_among_racks(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
+    shares::divide(bytes, &rooms.collect::<Vec<_>>()).filter(|_| leaves_room_for_repair(bytes, lenders))
 }
 
 /// Asks none of the `silent`, and adds to them those that do not answer.

@@ -2,24 +2,41 @@
 
 use std::collections::BTreeMap;
 
-use farside_wire::{Member, SLAB_UNIT_BYTES, can_repair_any_loss, most_heap_bytes};
+use farside_wire::{Member, SLAB_UNIT_BYTES, can_repair_any_loss, most_heap_bytes, sized_heap_bytes};
 
 /// One part in this many more is held than was asked for, against a lender that leaves and for the larger slabs of huge objects.
 const MARGIN_DIVISOR: u64 = 8;
 /// In a full cluster a job falls back on slabs of 8 MiB. So each share may end in a piece that is too small for a copy and a promise.
 const REMNANT_BYTES: u64 = 16 << 20;
 
-/// How much each lender, given by its host and its room, should hold so that a job can allocate `bytes`. The shares are as
-/// even as the room allows. `None` if the room is too little.
-pub fn divide(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
+/// Whether a job could reserve `bytes` on these lenders, each a host and a size, if they were empty.
+pub fn fits(bytes: u64, lenders: &[(&str, u64)]) -> bool {
+    divide_evenly(bytes, lenders).is_some() || bytes <= sized_heap_bytes(lenders)
+}
+
+/// How much each lender, given with its room, should hold so that a job can allocate `bytes`. `None` if the room is too little.
+///
+/// A job that the rule for sizing allows may need so much of the cluster that the margins could never be had. It then holds all
+/// the room that there is, once that rule is met by the room.
+pub fn divide(bytes: u64, lenders: &[(&Member, u64)]) -> Option<Vec<u64>> {
+    let capacities = Vec::from_iter(lenders.iter().map(|(member, _)| (member.host.as_str(), member.capacity_bytes)));
+    if divide_evenly(bytes, &capacities).is_some() {
+        return divide_among_racks(bytes, lenders);
+    }
+    let rooms = Vec::from_iter(lenders.iter().map(|&(member, room)| (member.host.as_str(), room)));
+    (bytes <= sized_heap_bytes(&rooms)).then(|| rooms.iter().map(|&(_, room)| room).collect())
+}
+
+/// Shares that are as even as the room allows, with their margins. Each lender is given by its host and its room.
+fn divide_evenly(bytes: u64, lenders: &[(&str, u64)]) -> Option<Vec<u64>> {
     divide_above(bytes, lenders, &vec![0; lenders.len()])
 }
 
-/// Divides as [`divide`] does, and succeeds whenever that would. But one copy of the heap is held outside the rack that would get
-/// the most, as far as the other racks have room. Even shares would leave a small rack too little to keep the copies apart.
-pub fn divide_among_racks(bytes: u64, lenders: &[(&Member, u64)]) -> Option<Vec<u64>> {
+/// Succeeds whenever [`divide_evenly`] would. But one copy of the heap is held outside the rack that would get the most, as far as
+/// the other racks have room. Even shares would leave a small rack too little to keep the copies apart.
+fn divide_among_racks(bytes: u64, lenders: &[(&Member, u64)]) -> Option<Vec<u64>> {
     let hosts = Vec::from_iter(lenders.iter().map(|&(member, room)| (member.host.as_str(), room)));
-    let even_shares = divide(bytes, &hosts)?;
+    let even_shares = divide_evenly(bytes, &hosts)?;
     let mut racks = BTreeMap::<&str, u64>::new();
     for ((member, _), share) in lenders.iter().zip(&even_shares) {
         *racks.entry(member.rack()).or_default() += share.saturating_sub(REMNANT_BYTES);
@@ -123,7 +140,7 @@ mod tests {
         let lenders: Vec<_> =
             lenders.iter().map(|&(host, room)| (host, room * SLAB_UNIT_BYTES + REMNANT_BYTES)).collect();
         Some(
-            divide(80 * SLAB_UNIT_BYTES, &lenders)?
+            divide_evenly(80 * SLAB_UNIT_BYTES, &lenders)?
                 .iter()
                 .map(|share| (share - REMNANT_BYTES) / SLAB_UNIT_BYTES)
                 .collect(),
@@ -166,6 +183,22 @@ mod tests {
         for [one, other] in [["", ""], ["a", "a"], ["a", "b"]] {
             assert_eq!(units_in_racks(&[[(one, 999); 5], [(other, 999); 5]].concat()), Some(vec![20; 10]));
         }
+    }
+
+    #[test]
+    fn a_job_that_the_sizing_rule_allows_holds_a_cluster_that_has_no_room_for_the_margins() {
+        const MIB: u64 = 1 << 20;
+        let member =
+            |host: u8| Member::new(farside_wire::LenderId(0), ([127, 0, 0, 1], 1).into(), host.to_string(), 240 * MIB);
+        let members = Vec::from_iter((0..8).map(member));
+        let empty = Vec::from_iter(members.iter().map(|member| (member.host.as_str(), member.capacity_bytes)));
+        assert_eq!([800, 802].map(|mebibytes| fits(mebibytes * MIB, &empty)), [true, false]);
+        let shares =
+            |mebibytes, room| divide(mebibytes * MIB, &Vec::from_iter(members.iter().map(|it| (it, room * MIB))));
+        assert_eq!(shares(800, 240), Some(vec![240 * MIB; 8]));
+        assert_eq!(shares(800, 238), None);
+        // One that could have its margins waits for them.
+        assert_eq!(shares(400, 120), None);
     }
 
     /// Tops up the same 80 units, given each lender's hold and room.

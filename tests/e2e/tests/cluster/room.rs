@@ -68,3 +68,14 @@ fn a_job_that_has_been_granted_nothing_keeps_nothing() {
     wait_until("the room for its pool is back", || cluster.status().used_bytes() == 0);
     ledger.run(&["allocate 16", "write", "check"]);
 }
+
+#[test]
+fn a_cluster_that_is_sized_by_the_rule_admits_and_honours_its_jobs_reservation() {
+    // 2.1 times 400 MiB, and one lender.
+    let cluster = Cluster::start(8, "120MiB");
+    let mut job = Ledger::start(&cluster, &["--reserve=400MiB"]);
+    job.run(&["allocate 32"; 12]);
+    job.run(&["write"]);
+    cluster.kill(0);
+    job.run(&["check", "write"]);
+}

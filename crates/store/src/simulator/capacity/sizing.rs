@@ -1,8 +1,6 @@
 //! Clusters that are as large as docs/jobs/sizing.md asks, and no larger. They grant all, end every drain, and regain their room for repair.
 
-use std::collections::BTreeSet;
-
-use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes};
+use farside_wire::{SLAB_UNIT_BYTES, most_heap_bytes, sized_heap_bytes, sized_heap_bytes_with};
 
 use super::{Cluster, MAX_STEPS, host_count};
 use crate::protocol::slab_limits;
@@ -20,12 +18,10 @@ impl Cluster {
     pub(super) fn sized_units(&self, sizing: Sizing) -> u64 {
         let members = self.living().map(|(index, _)| &self.lenders[index].member).filter(|member| !member.draining);
         let lenders: Vec<_> = members.map(|it| (it.host.as_str(), it.capacity_bytes / SLAB_UNIT_BYTES)).collect();
-        let (total, largest) = lenders.iter().fold((0, 0), |(sum, most), &(_, units)| (sum + units, units.max(most)));
-        let tenths = if lenders.len() == 4 { 23 } else { 21 };
-        let are_hosts_shared = lenders.iter().map(|&(host, _)| host).collect::<BTreeSet<_>>().len() < lenders.len();
-        let spare = if are_hosts_shared && sizing == Sizing::Full { 2 * largest } else { largest };
-        // A host may have more than the others can match.
-        (total.saturating_sub(spare) * 10 / tenths).min(most_heap_bytes(&lenders) * 20 / tenths)
+        match sizing {
+            Sizing::Full => sized_heap_bytes(&lenders),
+            Sizing::Tight => sized_heap_bytes_with(&lenders, 1),
+        }
     }
 
     /// Whether a job is granted an array, which it cuts into slabs as the cache does.
