@@ -22,6 +22,7 @@ The planners also leave such moves out, or they would plan the same one for ever
 A first form counted a slab's own standby as room in another rack. That stopped 2 drains of 800 for good: the standby refused, each planned step forgot the refusal, and the gate then held the step back. Only unpromised room counts now.
 
 Since nothing undoes a parting any more, it no longer waits for a lender with a sixteenth free. That wait had left slabs within one rack beside room for them.
+It still yields to copies that are being moved to make room, but no longer to a mere appeal, which a job without room repeats for as long as it waits.
 
 ## Reservations
 

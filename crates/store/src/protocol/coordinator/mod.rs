@@ -509,8 +509,8 @@ impl Coordinator {
         }
         let are_slabs_waiting = self.slabs.iter().flatten().any(|it| it.needs_room(&self.peers) && !it.is_busy());
         self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
-        let may_spread = !self.rearranging.is_room_short(self.peers.now);
-        let rack_rooms = if may_spread { RackRooms::of(&self.peers) } else { RackRooms::default() };
+        let is_making_room = self.rearranging.is_making_room(self.peers.now);
+        let rack_rooms = if is_making_room { RackRooms::default() } else { RackRooms::of(&self.peers) };
         let mut risks = Risks::default();
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);

@@ -90,6 +90,8 @@ pub(super) struct Rearranging {
     effort: Option<Effort>,
     round_ends: Duration,
     appealed_at: Option<Duration>,
+    /// When it last planned a round of steps, for itself or for another job.
+    planned_at: Option<Duration>,
     /// For each job that a lender has asked to help, its count of commands there, and when that last grew.
     helpers: BTreeMap<(Peer, JobId), (u64, Duration)>,
     /// The latest request for which rounds did not make room, and when that was.
@@ -131,6 +133,11 @@ impl Rearranging {
     /// Whether memory has lately been short, for this job or another.
     pub fn is_room_short(&self, now: Duration) -> bool {
         self.attention.map(|(_, at)| at).max(self.appealed_at).is_some_and(|at| now < at + ATTENTION)
+    }
+
+    /// Whether copies have lately been moved to make room, which other moves would take.
+    pub fn is_making_room(&self, now: Duration) -> bool {
+        self.planned_at.is_some_and(|at| now < at + ATTENTION)
     }
 
     /// Whether a job that is alive has not yet answered an appeal.
@@ -565,6 +572,7 @@ impl Coordinator {
     }
 
     fn take_round(&mut self, survey: &Survey, rule: Rule, sizes: &[u64], manner: fn(Layout) -> Layout) -> Round {
+        self.rearranging.planned_at = Some(self.peers.now);
         let (handles, slabs) = self.movable();
         let lay_out = |books| Layout::new(books, rule, |_| false, &self.peers);
         let layout = manner(lay_out(&survey.books)).with_prospect(survey.prospect.as_ref().map(lay_out));

@@ -170,6 +170,58 @@ fn two_equal_racks_that_are_sized_by_the_rule_grant_large_arrays_and_keep_their_
 }
 
 #[test]
+fn new_slabs_take_a_slow_rack_rather_than_share_one() {
+    let mut cluster = Cluster::in_racks(0, &[6, 2], 1);
+    (6..8).for_each(|lender| cluster.send_as_stranger(lender, Command::FindSlow(true)));
+    (0..500).for_each(|_| cluster.step());
+    cluster.take_in_turns(LENDER_UNITS);
+    assert_eq!(cluster.slabs_within_a_rack(), 0);
+}
+
+#[test]
+fn an_object_that_began_in_one_rack_goes_on_in_two() {
+    let mut cluster = Cluster::in_racks(0, &[4], 1);
+    assert!(cluster.take(0, &[1; 3]));
+    cluster.add_rack(1, 4);
+    let job = &mut cluster.jobs[0];
+    job.slabs.drain(..).for_each(|slab| job.coordinator.handle_release(slab));
+    job.coordinator.handle_reserve(0, &[SLAB_UNIT_BYTES; 16], job.placement.clone());
+    cluster.run_until("granted", |it| it.jobs[0].slabs.len() == 16);
+    assert_eq!(cluster.slabs_within_a_rack(), 0);
+}
+
+#[test]
+fn a_drain_waits_for_the_other_rack_after_a_failed_pull() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::in_racks(seed, &[2, 4], 1);
+        cluster.take_in_turns(LENDER_UNITS / 2);
+        (cluster.are_pulls_failing, cluster.lenders[0].member.draining) = (true, true);
+        cluster.announce();
+        (0..10).for_each(|_| cluster.step());
+        cluster.are_pulls_failing = false;
+        cluster.run_until("drained", |it| {
+            assert_eq!(it.slabs_within_a_rack(), 0, "seed {seed}");
+            it.lenders[0].ledger.as_ref().unwrap().needed_bytes() == 0
+        });
+    }
+}
+
+#[test]
+fn copies_part_although_a_job_that_has_no_room_keeps_appealing() {
+    let mut cluster = Cluster::in_racks(0, &[4], 1);
+    cluster.take_in_turns(LENDER_UNITS / 2);
+    for step in 0..3000 {
+        if step == 300 {
+            cluster.add_rack(1, 4);
+        } else if step % 500 == 0 {
+            cluster.send_as_stranger(0, Command::Appeal(Help::DropSpares));
+        }
+        cluster.step();
+    }
+    assert_eq!(cluster.slabs_within_a_rack(), 0);
+}
+
+#[test]
 fn forty_jobs_outlive_one_rack_after_another() {
     for (seed, percent) in [(0, 50), (1, 75)] {
         let mut cluster = Cluster::in_racks(seed, &[10; 12], 40);
