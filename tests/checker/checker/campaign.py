@@ -25,13 +25,15 @@ SHORT = [
     ["hidden", "half-silent", "pause-during-repair", "job-cut-off", "kill-while-etcd-is-away"],
     ["lenders-full-during-repair", "etcd-empty-disk", "both-copies-lost"],
     ["apart", "apart-during-write-back", "kill-during-drain", "strangers"],
-    ["tls-switched-on", "bit-flip", "bit-flip-during-updates"],
+    ["bit-flip", "garbage", "tls-switched-on", "bit-flip", "bit-flip-during-updates"],
     ["kill-during-updates", "shared-sync-with-one-lender", "drain-taken-back"],
     ["compressible-cells"],
     ["lenders-apart"],
     ["restarts-while-suspended"],
     ["idle-sync-with-one-lender", "holder-killed-after-sync"],
 ]
+# A cluster that is to meet one of these begins in the clear, as they read what passes. All others have TLS.
+IN_THE_CLEAR = {"tls-switched-on", "sync-when-no-repair-can-end", "rejected-lender-has-the-last-copy"}
 SCENARIOS_A_CLUSTER = 20
 SCENARIOS_A_JOB = 10
 PR_SET_PDEATHSIG = 1
@@ -79,7 +81,7 @@ def play(run):
     log, catalogue = record.Record(run.folder / "record.jsonl"), everything()
     lenders_lost = scenarios.lenders_lost(run.names) if scenarios.catalogue()[0].keys() >= set(run.names) else 2
     layout = run.layout or (tours.LAYOUTS | further.LAYOUTS).get(run.names[0]) or Layout.usual(lenders_lost)
-    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout)
+    stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout, IN_THE_CLEAR.isdisjoint(run.names))
     try:
         stage.cluster.start()
         for index, name in enumerate(run.names, 1):

@@ -87,9 +87,9 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, farside, program_folder, folder, record, layout):
+    def __init__(self, farside, program_folder, folder, record, layout, tls):
         self.farside, self.folder, self.record = farside, folder, record
-        self.layout = layout
+        self.layout, self.tls = layout, tls
         pid = os.getpid()
         self.host = f"127.{64 + (pid >> 16)}.{pid >> 8 & 255}.{pid & 255}"
         self.secret = folder / "secret"
@@ -129,7 +129,8 @@ class Cluster:
         command = [self.farside, "lend", "--capacity", f"{capacity_mib}MiB", "--host", host, "--threads", 2]
         command += ["--listen", f"{self.host}:{LENDER_PORT + index}", "--advertise", f"{self.host}:{ADVERTISED_PORT + index}"]
         command += ["--job-grace", f"{JOB_GRACE_SECONDS}s"]
-        self.lenders.append(Node(name, command, self.environment(name), self.folder / f"{name}.log"))
+        environment = self.environment(name) | {"FARSIDE_TLS": "true" if self.tls else "false"}
+        self.lenders.append(Node(name, command, environment, self.folder / f"{name}.log"))
         return self.lenders[-1]
 
     def refuse_callers(self, lender):

@@ -171,12 +171,12 @@ def strike_at_random(stage: Stage) -> None:
 
 
 def faults_overlap(stage: Stage) -> None:
-    """One run in three has TLS."""
+    """One run in three is in the clear."""
     if stage.random.randrange(3) == 0:
         stage.finish_jobs()
         for lender in stage.cluster.lenders:
             lender.kill()
-            lender.environment["FARSIDE_TLS"] = "true"
+            lender.environment["FARSIDE_TLS"] = "false"
             lender.start()
         stage.cluster.wait_until_whole()
         stage.start_jobs()

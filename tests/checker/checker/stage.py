@@ -12,10 +12,10 @@ from .workload import SYNC
 
 
 class Stage:
-    def __init__(self, farside, program_folder, folder, record, seed, layout):
+    def __init__(self, farside, program_folder, folder, record, seed, layout, tls):
         self.farside, self.program_folder, self.folder, self.record = farside, program_folder, folder, record
         self.random = random.Random(seed)
-        self.cluster = Cluster(farside, program_folder, folder, record, layout)
+        self.cluster = Cluster(farside, program_folder, folder, record, layout, tls)
         self.network = self.cluster.network
         self.jobs = []
         self.jobs_started = 0

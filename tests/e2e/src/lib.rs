@@ -53,6 +53,7 @@ pub fn tools() -> PathBuf {
 }
 
 /// A command with the built tools first on its `PATH`, and no `FARSIDE_` or cargo settings of the test's own.
+/// The lenders that it starts use TLS, unless they are given `--tls=false`.
 pub fn command(program: impl AsRef<std::ffi::OsStr>) -> Command {
     let inherited = std::env::var_os("PATH").unwrap_or_default();
     let path = std::env::join_paths(std::iter::once(tools()).chain(std::env::split_paths(&inherited)));
@@ -66,6 +67,8 @@ pub fn command(program: impl AsRef<std::ffi::OsStr>) -> Command {
     }
     // Otherwise `farside tune` would leave a function alone if its rewrite did not verify.
     command.env("STRICT_FARSIDE_REWRITES", "1");
+    // On loopback a lender would do without TLS, which every real cluster has.
+    command.env("FARSIDE_TLS", "true");
     command
 }
 

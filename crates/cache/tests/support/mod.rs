@@ -23,7 +23,8 @@ pub fn secret() -> Secret {
 #[ignore = "started by the other tests"]
 fn lenders() {
     if std::env::args().skip(1).eq(CHILD_ARGUMENTS) {
-        let start = |_| farside_lender::start(farside_lender::Config::new(LENDER_BYTES, secret())).unwrap();
+        let config = farside_lender::Config { tls: true, ..farside_lender::Config::new(LENDER_BYTES, secret()) };
+        let start = |_| farside_lender::start(config.clone()).unwrap();
         let lenders: Vec<_> = (0..LENDERS).map(start).collect();
         let members: Vec<_> = lenders.iter().map(|lender| lender.member(&lender.id().to_string())).collect();
         println!("\n{}", serde_json::to_string(&members).unwrap());

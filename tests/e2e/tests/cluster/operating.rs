@@ -199,7 +199,7 @@ fn the_doctor_names_a_dead_lender_until_it_is_forgotten() {
 fn the_doctor_names_a_lender_that_was_left_without_tls_and_jobs_run_meanwhile() {
     let cluster = Cluster::with_options(2, &["--capacity=128MiB", "--tls"], false);
     assert!(cluster.farside(&["doctor"]).success().contains("every connection to a lender is encrypted"));
-    let careless = cluster.farside(&["lend", "--capacity=128MiB", "--listen=127.0.0.1:0"]).start();
+    let careless = cluster.farside(&["lend", "--capacity=128MiB", "--listen=127.0.0.1:0", "--tls=false"]).start();
     careless.wait_for_output("lending");
     let outcome = cluster.farside(&["doctor"]).finish();
     assert!(outcome.status == 1 && outcome.stdout.contains("1 of 3 lenders take heaps in the clear"), "{outcome:#?}");
@@ -234,7 +234,8 @@ fn a_lender_that_is_reached_beyond_loopback_uses_tls_unless_told_not_to() {
     let cluster = Cluster::start(0, "8MiB");
     let uses_tls = |listen: &str, options: &[&str], variable: Option<&str>| {
         let mut lend = cluster.farside(&["lend", "--capacity=8MiB", "--threads=1", "--log-json", "--listen", listen]);
-        let lender = lend.args(options).envs(variable.map(|value| ("FARSIDE_TLS", value))).start();
+        let lender =
+            lend.args(options).env_remove("FARSIDE_TLS").envs(variable.map(|value| ("FARSIDE_TLS", value))).start();
         lender.wait_for_output("\"lending\"");
         let log = lender.stderr();
         assert!(log.contains("\"tls\":"), "{log}");

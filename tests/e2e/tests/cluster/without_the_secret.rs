@@ -131,7 +131,7 @@ fn fuzz_every_port(lender_options: &[&str]) {
 
 #[test]
 fn garbage_at_every_port_harms_nothing() {
-    fuzz_every_port(&[]);
+    fuzz_every_port(&["--tls=false"]);
 }
 
 #[test]

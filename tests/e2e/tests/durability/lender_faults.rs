@@ -40,8 +40,8 @@ fn synced_data_survives_a_partition_and_another_after_repair() {
 }
 
 #[test]
-fn under_tls_synced_data_survives_a_kill_a_pause_and_a_partition() {
-    let cluster = Cluster::with_options(5, &["--capacity=128MiB", "--tls"], true);
+fn in_the_clear_synced_data_survives_a_kill_a_pause_and_a_partition() {
+    let cluster = Cluster::with_options(5, &["--capacity=128MiB", "--tls=false"], true);
     let mut ledger = Ledger::filled(&cluster, &[]);
     for (victim, strike) in [Cluster::kill, Cluster::pause, Cluster::partition].into_iter().enumerate() {
         ledger.begin("churn");
