@@ -7,6 +7,8 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now,-z,nodelete");
     // Nor must a thread-local variable be looked up there; see `src/thread.rs`.
     println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=__tls_get_addr");
+    // Nor may a start wait for its lock; see `src/c_library/symbols/mod.rs`.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,--wrap=dlsym");
     // The standard library calls `malloc` by name here and there. That must be ours, even if the program has its own.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-Bsymbolic-functions");
     // A program may hook these exports, which our own calls must then pass by; see `hookable` in `src/caller.rs`.

@@ -182,17 +182,18 @@ impl Gatekeeper {
                 None => return listener.answer(stopped.id, Verdict::Proceed),
             },
             (Some(Request::Join), _) => {
+                let process = Status::of(stopped.thread).and_then(|status| status.process()).unwrap_or(stopped.thread);
                 jobs.retain_mut(|job| {
-                    let stays = job.process != stopped.thread && job.is_alive();
+                    let stays = job.process != process && job.is_alive();
                     if !stays {
                         job.disconnect(listener);
                     }
                     stays
                 });
-                unseen.forget(stopped.thread);
+                unseen.forget(process);
                 *next_number += 1;
                 give_socket(listener, &stopped, |socket| {
-                    Job::new(poller, *next_number, stopped.thread, socket).map(|job| jobs.push(job))
+                    Job::new(poller, *next_number, process, socket).map(|job| jobs.push(job))
                 })
             }
             (Some(Request::Entrust), _) => {

@@ -53,18 +53,16 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
         number if crate::sets_user(number) => (true, false),
         _ => return false,
     };
-    let status = Status::of(thread);
-    // Every child that has the runtime's code has that handler.
-    if status.as_ref().is_some_and(|status| !status.handles(CHILDRENS_SIGNAL)) {
-        return false;
-    }
     let mappings = Mappings::of(thread);
-    if mappings.as_ref().is_some_and(|mappings| !mappings.have_runtime()) {
+    // Every forked child that has inherited a heap has that handler.
+    let may_have_runtime = || Status::of(thread).is_none_or(|status| status.handles(CHILDRENS_SIGNAL));
+    if !mappings.as_ref().map_or_else(may_have_runtime, Mappings::have_runtime) {
         return false;
     }
-    let is_handed_back = is_needed
-        && mappings.is_some()
-        && status.is_some_and(|status| start_tracer(Arc::clone(listener), stopped.clone(), status.handled_signals()));
+    // A dormant step's mappings are to be far once it has grown, however it makes them.
+    let is_needed = mappings.as_ref().is_some_and(|mappings| is_needed || maps_heap && mappings.are_dormant());
+    let trace = |status: Status| start_tracer(Arc::clone(listener), stopped.clone(), status.handled_signals());
+    let is_handed_back = is_needed && Status::of(thread).is_some_and(trace);
     if maps_heap && !is_handed_back {
         unseen.note(thread, mappings.as_ref());
     }

@@ -23,7 +23,7 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// Makes [`bypass`](crate::bypass()) work, and makes this process known to the gatekeeper. Call it on the main thread.
+    /// Makes [`bypass`](crate::bypass()) work, and makes this process known to the gatekeeper.
     pub fn join() -> io::Result<Self> {
         let number = RawFd::try_from(ask(Request::Join)?).map_err(io::Error::other)?;
         // SAFETY: the gatekeeper has made the descriptor for us.
@@ -83,6 +83,18 @@ pub fn entrust_child(userfault: BorrowedFd, lifeline: BorrowedFd) -> io::Result<
         0 => Err(rustix::io::Errno::MFILE.into()),
         _ => Ok(()),
     }
+}
+
+/// The gatekeeper's process id, once this process has joined the gate. 0 if that is unknown.
+pub fn gatekeeper_id() -> i32 {
+    GATEKEEPER.load(Relaxed)
+}
+
+/// Makes [`bypass`](crate::bypass()) work in a process that has no thread to serve a [`Gate`]. Its calls are then
+/// [handed back](crate::handing_back), by the process with the id `gatekeeper`.
+pub fn prepare_without_threads(gatekeeper: i32) -> io::Result<()> {
+    GATEKEEPER.store(gatekeeper, Relaxed);
+    bypass::map(handing_back::entry)
 }
 
 /// Lets the gatekeeper [hand calls back](crate::handing_back) to this forked child where Yama lets only ancestors trace a process.

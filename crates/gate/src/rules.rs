@@ -217,6 +217,11 @@ const WRAPPER_RULES: &[(c_long, When)] = &[
     (libc::SYS_unshare, When::Always),
     (libc::SYS_setns, When::Always),
     (libc::SYS_mmap, When::All(&[When::Has { argument: 3, bits: libc::MAP_FIXED_NOREPLACE }, FAR])),
+    // A dormant step might be unable to start its runtime after these.
+    (libc::SYS_chroot, When::Always),
+    (libc::SYS_pivot_root, When::Always),
+    (libc::SYS_capset, When::Always),
+    (libc::SYS_landlock_restrict_self, When::Always),
     // The cache borrows this switch.
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_THP_DISABLE }),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_GET_THP_DISABLE }),

@@ -54,6 +54,11 @@ impl Mappings {
         self.all().any(|range| range.start == crate::bypass::PAGE)
     }
 
+    /// Whether they are those of a step whose runtime has yet to start. It has only reserved the addresses below far memory.
+    pub fn are_dormant(&self) -> bool {
+        proc::mappings(self.0.as_bytes()).any(|it| it.addresses.end == farside_abi::FAR_BASE && it.rights == "---p")
+    }
+
     pub fn all(&self) -> impl Iterator<Item = Range<usize>> {
         proc::mappings(self.0.as_bytes()).map(|mapping| mapping.addresses)
     }

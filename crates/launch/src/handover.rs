@@ -14,8 +14,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use farside_shelter::passing;
 use rustix::io::FdFlags;
 use rustix::mm::{MapFlags, ProtFlags};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::{Feed, Link, Runtime, Settings, SharedJobState, layout};
+use crate::{Feed, Invitation, Link, Runtime, Settings, SharedJobState, layout};
 
 /// The environment variable that tells a job where its socket is. Its value holds nothing secret.
 pub const HANDOVER_VARIABLE: &str = "FARSIDE_JOB";
@@ -29,7 +31,7 @@ pub const PADDING_VARIABLE: &str = "FARSIDE_JOB_PADDING";
 pub const CHILDREN_VARIABLE: &str = "FARSIDE_CHILDREN";
 
 /// Raise it when the messages between a job and its agent change, or the rules of the gate.
-const HANDOVER_VERSION: u32 = 11;
+const HANDOVER_VERSION: u32 = 12;
 
 const MAX_CALLS: usize = 16;
 
@@ -46,16 +48,7 @@ pub struct Admission {
 impl Admission {
     /// Waits for the agent's answer to a call.
     pub fn receive(link: Link) -> io::Result<Self> {
-        let silence = |error| io::Error::other(format!("its agent does not answer ({error})"));
-        if link.receive::<serde_json::Value>().map_err(silence)? != serde_json::to_value(greeting())? {
-            let why = "`farside run` and the runtime beside it are of different versions. Install Farside again";
-            return Err(io::Error::other(why));
-        }
-        let settings = link.receive().map_err(silence)?;
-        if link.receive().map_err(silence)? {
-            hold_open(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?);
-        }
-        let job_state = SharedJobState::map(passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?)?;
+        let (settings, job_state) = receive_answer(&link)?;
         let guardian = passing::receive(&link)?.ok_or(rustix::io::Errno::MFILE)?;
         Ok(Self { settings, job_state, link, guardian })
     }
@@ -64,6 +57,35 @@ impl Admission {
     pub fn into_feed(self) -> io::Result<(Settings, Feed, OwnedFd)> {
         Ok((self.settings, Feed::new(farside_shelter::shelter(self.link))?, farside_shelter::shelter(self.guardian)))
     }
+}
+
+/// What the agent gives each step as it begins. The step has no process slot until it asks for an [`Admission`].
+pub struct Welcome {
+    /// For that, and for the programs that it starts.
+    pub invitation: Invitation,
+    /// What it shares with the job's other processes.
+    pub job_state: &'static SharedJobState,
+}
+
+impl Welcome {
+    /// Waits for the agent's answer to a call.
+    pub fn receive(link: Link) -> io::Result<Self> {
+        receive_answer(&link).map(|(invitation, job_state)| Self { invitation, job_state })
+    }
+}
+
+/// Receives what [`send_answer`] has sent.
+fn receive_answer<T: DeserializeOwned>(link: &Link) -> io::Result<(T, &'static SharedJobState)> {
+    let silence = |error| io::Error::other(format!("its agent does not answer ({error})"));
+    if link.receive::<serde_json::Value>().map_err(silence)? != serde_json::to_value(greeting())? {
+        let why = "`farside run` and the runtime beside it are of different versions. Install Farside again";
+        return Err(io::Error::other(why));
+    }
+    let (contents, has_port) = link.receive().map_err(silence)?;
+    if has_port {
+        hold_open(passing::receive(link)?.ok_or(rustix::io::Errno::MFILE)?);
+    }
+    Ok((contents, SharedJobState::map(passing::receive(link)?.ok_or(rustix::io::Errno::MFILE)?)?))
 }
 
 /// Keeps the agent's `port` open for as long as this program or any fork of it lives. So the job shows life to its rerun even if all
@@ -210,14 +232,32 @@ pub fn send_admission(
     job_state: impl AsFd,
     guardian: OwnedFd,
 ) -> io::Result<()> {
+    send_answer(link, settings, port, job_state)?;
+    passing::send(link, guardian)
+}
+
+/// Like [`send_admission`], for a step that has just begun.
+pub fn send_welcome(
+    link: &Link,
+    invitation: &Invitation,
+    port: Option<impl AsFd>,
+    job_state: impl AsFd,
+) -> io::Result<()> {
+    send_answer(link, invitation, port, job_state)
+}
+
+fn send_answer(
+    link: &Link,
+    contents: &impl Serialize,
+    port: Option<impl AsFd>,
+    job_state: impl AsFd,
+) -> io::Result<()> {
     link.send(&greeting())?;
-    link.send(settings)?;
-    link.send(&port.is_some())?;
+    link.send(&(contents, port.is_some()))?;
     if let Some(port) = port {
         passing::send(link, port)?;
     }
-    passing::send(link, job_state)?;
-    passing::send(link, guardian)
+    passing::send(link, job_state)
 }
 
 /// The descriptor and the limit on the stack in `value`, if it was meant for this process and the socket is still the same.

@@ -34,6 +34,8 @@ pub struct Invitation {
 pub enum Wish {
     /// For a process slot and a heap.
     Join,
+    /// For what a step needs before that: a [`Welcome`](crate::Welcome).
+    Begin,
     /// For a [sync by proxy](crate::proxy).
     Sync,
     /// For the same, in the name of the process with this id, whose memory the caller reads. The second number tells its copies apart.
@@ -128,10 +130,10 @@ pub struct Call {
 }
 
 impl Call {
-    /// Asks to join the job. An agent hangs up if it refuses, but also if it dies, and then its successor takes the next call.
-    pub fn make<T>(&self, receive: fn(Link) -> io::Result<T>) -> io::Result<T> {
+    /// Asks for what the child wishes. An agent hangs up if it refuses, but also if it dies, and then its successor takes the next call.
+    pub fn make<T>(&self, wish: Wish, receive: fn(Link) -> io::Result<T>) -> io::Result<T> {
         const MAX_CALLS: usize = 4;
-        let ask = || call(&self.socket_name, &self.token, Wish::Join).and_then(receive);
+        let ask = || call(&self.socket_name, &self.token, wish).and_then(receive);
         (1..MAX_CALLS).fold(ask(), |answer, _| answer.or_else(|_| ask()))
     }
 }
@@ -160,7 +162,7 @@ mod tests {
     fn a_child_that_is_hung_up_on_calls_again() {
         let door = Door::open("/".as_ref(), "/".as_ref()).unwrap();
         let (call, mut calls) = (door.invitation.call(), 0);
-        let child = std::thread::spawn(move || call.make(|link| link.receive::<u8>()).is_err());
+        let child = std::thread::spawn(move || call.make(Wish::Join, |link| link.receive::<u8>()).is_err());
         while !child.is_finished() {
             calls += usize::from(door.next_caller().is_some());
         }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_shelter::Ending;
@@ -44,6 +44,10 @@ pub struct SharedJobState {
     highest_budget_bytes: AtomicU64,
     /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
     pub filters: AtomicU32,
+    /// A bit for each of the runtime's dispensable system calls that those filters forbid.
+    pub forbidden_calls: AtomicU32,
+    /// The id of the process that holds the gate's listener, or 0.
+    pub gatekeeper: AtomicI32,
     /// Some forked child has come to have a heap of its own.
     pub has_had_workers: AtomicBool,
     /// The most that the heaps have had on lenders together.

@@ -30,8 +30,8 @@ pub use enquiry::Enquiry;
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Hold, Report};
 pub use handover::{
-    Admission, CHILDREN_VARIABLE, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, accept,
-    send_admission,
+    Admission, CHILDREN_VARIABLE, HANDOVER_VARIABLE, Handover, PADDING_VARIABLE, PRELOAD_VARIABLE, Welcome, accept,
+    send_admission, send_welcome,
 };
 pub use invitation::{Call, Door, Invitation, Wish};
 pub use job_state::{ProcessSlot, SharedJobState};

@@ -7,7 +7,7 @@ use farside_cache::{MAX_POOL_BYTES, SyncError};
 use farside_heap::{Site, Tag};
 
 use crate::c_library::glibc::{say, set_errno};
-use crate::job::{self, JOB, local_ranges};
+use crate::job::{self, JOB, dormancy, local_ranges};
 use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 
@@ -65,11 +65,20 @@ unsafe extern "C" fn farside_stats(text: *mut u8, room_bytes: usize) -> c_int {
 /// A profiling run has none.
 #[unsafe(no_mangle)]
 extern "C" fn farside_capacity_bytes() -> usize {
+    start_if_dormant();
     match (Mode::get(), JOB.get()) {
         (Mode::Profiling, _) => 0,
         (Mode::Far, Some(job)) => job.cache.budget_bytes(),
         _ => usize::MAX,
     }
+}
+
+/// Tuned code needs a step's runtime at once.
+fn start_if_dormant() {
+    if dormancy::is_dormant() {
+        job::become_worker();
+    }
+    dormancy::await_start();
 }
 
 /// A shared library has a `farside_sync` of its own, which calls this if it is there.
@@ -95,6 +104,7 @@ struct SiteRow {
 /// Gives meaning to tags: row `i` has `i + 1` more than the result. Tuned code calls it from a constructor.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn farside_sites(table: *const SiteRow, count: u32) -> Tag {
+    start_if_dormant();
     let Some(heap) = HEAP.get().filter(|_| count > 0 && Mode::get() == Mode::Far) else { return 0 };
     // SAFETY: the table and its labels are constants of the executable, or of a tuned library, which is never unloaded.
     let rows = unsafe { std::slice::from_raw_parts(table, count as usize) };

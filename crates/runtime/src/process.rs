@@ -6,22 +6,21 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_gate::{Call, bypass};
-use farside_launch::{Admission, Feed, Settings, SharedJobState};
+use farside_launch::{Admission, Feed, Handover, Invitation, Settings, SharedJobState, Welcome, Wish};
 use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::allocation::allocators;
 use crate::c_library::environment::{self, Arrival, Strings};
 use crate::c_library::glibc::{end_job, exit_now, next, set_errno};
-use crate::c_library::{bindings, caller, destructors, jumps, sanitizers, symbols, usual_addresses};
+use crate::c_library::{bindings, caller, destructors, jumps, limits, sanitizers, symbols, usual_addresses};
 use crate::fork;
-use crate::job::Job;
-use crate::job::{self, descriptors};
+use crate::job::{self, Job, descriptors, dormancy};
 use crate::signalling::signals;
 use crate::spawning::children;
-use crate::state::local_heap;
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
-use crate::system_calls::syscalls;
+use crate::state::{local_heap, placeholders};
+use crate::system_calls::{sandboxes, small_children, syscalls};
 use crate::threads::{halting, ids, pthread};
 
 unsafe extern "C" {
@@ -61,18 +60,18 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
 fn choose_mode() -> Result<(), Box<dyn Error>> {
     // SAFETY: this is the only call, and no thread has started.
     let arrival = unsafe { environment::take_handover() }.inspect(|_| crate::threads::stacks::restore_default_size());
-    let admission =
-        arrival.map(admit).transpose()?.inspect(|it| _ = it.is_none().then(crate::c_library::limits::make_true));
-    if let Some(admission) = admission.flatten() {
-        crate::c_library::limits::around_start(|| {
-            local_heap::start()?;
-            crate::c_library::imitated::find();
-            allocators::without_the_programs(|| start_job(admission))
-        })?;
+    match arrival {
+        Some(Arrival::First(handover)) => start_first_process(handover)?,
+        Some(Arrival::Child(call)) => match ask_to_begin(&call) {
+            Some(welcome) => begin_step(welcome)?,
+            None => limits::make_true(),
+        },
+        None => {}
+    }
+    if Mode::get() != Mode::Plain {
         bindings::rebind_from_glibc(&crate::system_calls::transfers::replacements());
         symbols::redirect(&[allocators::replacements(), crate::system_calls::transfers::replacements()].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
-        crate::spawning::retreat::if_descriptors_are_scarce();
     } else if farside_profiler::start() {
         fork::watch_while_profiling()?;
         Mode::Profiling.set();
@@ -81,105 +80,164 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// A child that cannot be far runs locally. It is named by the agent if it grows large.
-fn admit(arrival: Arrival) -> Result<Option<Admission>, Box<dyn Error>> {
-    match arrival {
-        Arrival::First(handover) => {
-            job::check_addresses()?;
-            descriptors::open_shelter();
-            Ok(Some(environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?))
-        }
-        Arrival::Child(call) => {
-            let has_addresses = job::check_addresses().is_ok();
-            let answer = Some(call).filter(|_| has_addresses && can_have_threads()).and_then(call_agent);
-            if answer.is_none() {
-                farside_gate::announce_local_program();
+/// Gives the process that `farside run` became its heap at once.
+fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
+    job::check_addresses()?;
+    descriptors::open_shelter();
+    let admission = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
+    let (job_state, filters) = (admission.job_state, sandboxes::count_filters());
+    job_state.filters.fetch_max(filters, SeqCst);
+    // One is the gate's.
+    if filters != 1 {
+        job_state.forbidden_calls.fetch_or(sandboxes::try_inherited_filters(), SeqCst);
+    }
+    limits::around_start(|| {
+        prepare_program(job_state, true)?;
+        allocators::without_the_programs(|| start_first_heap(admission, stand_in_for_glibc))
+    })?;
+    job_state.gatekeeper.store(farside_gate::gatekeeper_id(), SeqCst);
+    Ok(())
+}
+
+/// `None` if the step has to run without the runtime. It is named by the agent if it grows large.
+fn ask_to_begin(call: &farside_launch::Call) -> Option<Welcome> {
+    let may_ask = job::check_addresses().is_ok() && descriptors::has_room_for_shelter();
+    // Whoever gets an answer holds the job's port open from then on.
+    let Some(welcome) = may_ask.then(|| call.make(Wish::Begin, Welcome::receive).ok()).flatten() else {
+        farside_gate::announce_local_program();
+        return None;
+    };
+    is_unconfined(welcome.job_state).then_some(welcome)
+}
+
+/// Whether this child's seccomp filters and limits on memory let a runtime start.
+fn is_unconfined(job_state: &SharedJobState) -> bool {
+    sandboxes::count_filters() <= job_state.filters.load(SeqCst) && limits::allow_a_start()
+}
+
+/// Prepares a step for a heap that it may never need. Until then it is [dormant](dormancy).
+fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
+    let job_state = welcome.job_state;
+    farside_gate::prepare_without_threads(job_state.gatekeeper.load(SeqCst))?;
+    limits::around_start(|| {
+        prepare_program(job_state, false)?;
+        Ok::<_, Box<dyn Error>>(dormancy::begin(welcome, start_step)?)
+    })?;
+    fork::become_forked_child();
+    job::allow_worker();
+    stand_in_for_glibc();
+    // The agent follows a job that one of its steps submits by that step's process slot.
+    if job::program_name() == "farside" {
+        job::become_worker();
+    }
+    Ok(())
+}
+
+/// What every program of a job needs before it has a heap.
+fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result<(), Box<dyn Error>> {
+    sandboxes::do_without_calls(job_state.forbidden_calls.load(SeqCst));
+    local_heap::start()?;
+    crate::c_library::imitated::find();
+    // These look at the libraries that the program has begun with.
+    allocators::is_the_programs();
+    allocators::is_in_another_library();
+    farside_shelter::share_ending(&job_state.ending, is_first);
+    fork::watch()?;
+    // A parent may wait for the end of a pipe that its child has closed.
+    farside_shelter::keep_standard_error(is_first);
+    usual_addresses::prepare()?;
+    pthread::prepare();
+    syscalls::prepare(leave);
+    Ok(())
+}
+
+/// Takes over the C library's signals and its `exec`. Call it before the program runs.
+fn stand_in_for_glibc() {
+    signals::stand_in_for_core_dumps();
+    signals::divert_glibc();
+    fork::refuse_unserved_copies();
+    children::prepare();
+    small_children::prepare();
+    signals::let_default_actions_through();
+}
+
+/// Gives a dormant process a heap, if it can have one.
+fn start_step(invitation: &'static Invitation) {
+    // The program may have used up its soft limit on open files.
+    let _raised = farside_shelter::Raised::default();
+    let start = |admission| {
+        start_first_heap(admission, || {
+            signals::adopt_handlers();
+            small_children::prepare();
+            crate::mappings::hidden::tell_what_was_noted();
+        })
+    };
+    fork::without_forks(|| {
+        job::grow(|| {
+            if dormancy::has_whole_reservation() {
+                start_child(invitation, start);
             }
-            Ok(answer.and_then(accept_admission))
-        }
+        });
+    });
+}
+
+/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. One with other threads stays local.
+fn start_worker(parent: &'static Job) {
+    let addresses = parent.cache.space.untouched();
+    let may_start = addresses.len() >= farside_abi::FAR_RANGE.len() / 8 && pthread::all_threads() == Some(1);
+    let start = |admission: Admission| {
+        farside_shelter::begin_anew();
+        // SAFETY: nothing of the program's has ever been there.
+        unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
+            .map_err(std::io::Error::from_raw_os_error)?;
+        let (job_state, (mut settings, feed, guardian)) = (admission.job_state, admission.into_feed()?);
+        settings.without.sections = true;
+        start_heap(settings, (feed, guardian), job_state, signals::adopt_handlers)
+    };
+    if let Some(invitation) = parent.place.invitation.as_ref().filter(|_| may_start) {
+        fork::without_forks(|| start_child(invitation, start));
+    }
+}
+
+/// Calls `start` if this child can have a heap, and the agent admits it. Otherwise it stays local.
+fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<(), Box<dyn Error>>) {
+    if fork::has_undiverted_copy() {
+        return crate::c_library::glibc::say(format_args!(
+            "a child of the job, {}, stays in local memory, as it has a second copy of the C library whose forks may go unseen",
+            job::program_name()
+        ));
+    }
+    let _signals = farside_cache::SignalMask::block();
+    let can_be_far = children::has_addresses()
+        && can_have_threads()
+        && descriptors::has_room_for_shelter()
+        && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok();
+    let admission = can_be_far.then(|| invitation.call().make(Wish::Join, Admission::receive).ok()).flatten();
+    let Some(admission) = admission.filter(|it| is_unconfined(it.job_state) && placeholders::start()) else { return };
+    descriptors::open_shelter();
+    farside_shelter::share_ending(&admission.job_state.ending, false);
+    ids::prepare();
+    if let Err(error) = limits::around_start(|| allocators::without_the_programs(|| start(admission))) {
+        end_job(format_args!("cannot give a child far memory: {error}"));
     }
 }
 
 /// Not once its children are to be in another namespace of processes.
 fn can_have_threads() -> bool {
     let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
-    namespace(c"/proc/self/ns/pid") == namespace(c"/proc/self/ns/pid_for_children")
+    namespace(c"/proc/thread-self/ns/pid") == namespace(c"/proc/thread-self/ns/pid_for_children")
 }
 
-/// Whoever gets an answer holds the job's port open from then on.
-fn call_agent(call: farside_launch::Call) -> Option<Admission> {
-    let can_be_far =
-        farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok() && descriptors::has_room_for_shelter();
-    can_be_far.then(move || call.make(Admission::receive))?.ok()
-}
-
-fn accept_admission(admission: Admission) -> Option<Admission> {
-    let is_unconfined = crate::system_calls::sandboxes::count_filters() <= admission.job_state.filters.load(SeqCst);
-    let may_start = is_unconfined && crate::c_library::limits::allow_a_start();
-    (may_start && crate::state::placeholders::start()).then(descriptors::open_shelter).map(|()| admission)
-}
-
-/// Prepares a new program, and gives it its heap.
-fn start_job(admission: Admission) -> Result<(), Box<dyn Error>> {
-    farside_shelter::share_ending(&admission.job_state.ending, admission.settings.slot == 0);
-    fork::watch()?;
+/// Like [`start_heap`], for a process that has inherited none. Only such a one runs tuned loops.
+fn start_first_heap(admission: Admission, finish: fn()) -> Result<(), Box<dyn Error>> {
     let (job_state, (mut settings, feed, guardian)) = (admission.job_state, admission.into_feed()?);
-    let filters = crate::system_calls::sandboxes::count_filters();
-    job_state.filters.fetch_max(filters, SeqCst);
-    // One is the gate's.
-    if filters != 1 {
-        crate::system_calls::sandboxes::try_inherited_filters();
-    }
-    // A parent may wait for the end of a pipe that its child has closed.
-    farside_shelter::keep_standard_error(settings.slot == 0);
     usual_addresses::survey(&settings.unseen_offsets)?;
     settings.without.sections |= allocators::is_in_another_library() || usual_addresses::may_hide_handlers();
-    pthread::locate_slots();
     start_heap(settings, (feed, guardian), job_state, || {
-        signals::stand_in_for_core_dumps();
-        signals::divert_glibc();
-        fork::refuse_unserved_copies();
-        children::prepare();
-        crate::system_calls::small_children::prepare();
-        signals::let_default_actions_through();
+        finish();
         crate::job::core_dump::allow_for_a_debugger();
         farside_critical::shield_thread_ends();
     })
-}
-
-/// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. One with other threads stays local.
-fn start_worker(parent: &'static Job) {
-    if fork::has_undiverted_copy() {
-        return crate::c_library::glibc::say(format_args!(
-            "a forked child of {} stays in local memory, as it has a second copy of the C library whose forks may go unseen",
-            parent.program
-        ));
-    }
-    let (addresses, _signals) = (parent.cache.space.untouched(), farside_cache::SignalMask::block());
-    let has_room = children::has_addresses() && addresses.len() >= farside_abi::FAR_RANGE.len() / 8;
-    let may_start = has_room && can_have_threads() && pthread::all_threads() == Some(1);
-    fork::without_forks(|| {
-        let invitation = parent.place.invitation.as_ref().filter(|_| may_start);
-        let Some(admission) =
-            invitation.map(farside_launch::Invitation::call).and_then(call_agent).and_then(accept_admission)
-        else {
-            return;
-        };
-        let start = || {
-            farside_shelter::begin_anew();
-            farside_shelter::share_ending(&admission.job_state.ending, false);
-            ids::prepare();
-            // SAFETY: nothing of the program's has ever been there.
-            unsafe { bypass(&Call::new(libc::SYS_munmap, &[addresses.start, addresses.len()])) }
-                .map_err(std::io::Error::from_raw_os_error)?;
-            let (job_state, (mut settings, feed, guardian)) = (admission.job_state, admission.into_feed()?);
-            settings.without.sections = true;
-            start_heap(settings, (feed, guardian), job_state, signals::adopt_handlers)
-        };
-        if let Err(error) = crate::c_library::limits::around_start(|| allocators::without_the_programs(start)) {
-            end_job(format_args!("cannot give a forked child far memory: {error}"));
-        }
-    });
 }
 
 /// Starts the runtime's threads. `finish` runs once the heap is far, while files can still be opened in the usual way.
@@ -187,9 +245,9 @@ fn start_heap(
     settings: Settings,
     (feed, guardian): (Feed, OwnedFd),
     job_state: &'static SharedJobState,
-    finish: fn(),
+    finish: impl FnOnce(),
 ) -> Result<(), Box<dyn Error>> {
-    let gate = syscalls::start(leave, crate::system_calls::mmap::serve_stopped)?;
+    let gate = syscalls::start(crate::system_calls::mmap::serve_stopped)?;
     let tidy = || {
         crate::job::wires::sweep();
         crate::threads::given_stacks::sweep();
@@ -216,7 +274,7 @@ fn start_heap(
     finish();
     pthread::end_with_the_last_thread()?;
     farside_shelter::appoint_descriptor_thread(gate)?;
-    crate::state::placeholders::end_all();
+    placeholders::end_all();
     farside_shelter::yield_to_ending();
     Ok(())
 }
@@ -257,6 +315,7 @@ fn finish_profile() {
 
 /// The last that a job does, however it exits. It returns only in other processes: a halted thread may hold any of the C library's locks.
 fn leave(status: c_int) {
+    dormancy::await_start();
     // The child of a `vfork` shares the job's memory, but its end is not the job's.
     if Mode::get() != Mode::Far || !job::JOB.get().is_some_and(Job::is_this_process) {
         return;

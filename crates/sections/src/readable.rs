@@ -41,9 +41,8 @@ pub(crate) struct Shown {
 }
 
 impl Readable {
-    /// Call it on the main thread.
     pub fn new(local_pool: Range<usize>) -> Self {
-        let main_stack = own_stack();
+        let main_stack = farside_shelter::privately(main_stack).unwrap_or_default();
         let mut lasting =
             vec![local_pool, main_stack.start.max(main_stack.end.saturating_sub(MAIN_STACK_BYTES))..main_stack.end];
         // SAFETY: the callback is given a pointer to `lasting`.

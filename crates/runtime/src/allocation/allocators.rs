@@ -16,6 +16,7 @@ use crate::c_library::caller::{Caller, export_with_caller};
 use crate::c_library::glibc::next;
 use crate::c_library::symbols::{self, Library};
 use crate::state::local_heap;
+use crate::state::thread::Thread;
 
 type Block = *mut c_void;
 
@@ -103,7 +104,13 @@ family! {
 ///
 /// The pass takes `malloc`, `free` and `new` for ours unless the program defines them. Such a library's would read and write blocks
 /// behind a rewritten loop's buffers.
+/// The first call finds that out, and must come before the program runs.
 pub(crate) fn is_in_another_library() -> bool {
+    static ANSWER: LazyLock<bool> = LazyLock::new(find_another_library);
+    *ANSWER
+}
+
+fn find_another_library() -> bool {
     // A linked library that has `std::set_new_handler` too holds a copy of C++'s own, in which it may have replaced `new`. If tuning
     // saw any such library, the program does not trust `new`.
     let is_trusted = Library::executable().has_note(farside_abi::TRUSTS_NEW_NOTE);
@@ -133,6 +140,13 @@ pub(crate) fn is_in_another_library() -> bool {
 }
 
 static IS_BORROWED: AtomicBool = AtomicBool::new(false);
+/// A child must not search for it again, which would clear the program's `dlerror`.
+static FIRST_CALLOC: LazyLock<usize> = LazyLock::new(|| symbols::first(c"calloc"));
+
+/// Whether the program has an allocator that comes before this library. Call it once before the program runs.
+pub(crate) fn is_the_programs() -> bool {
+    !Caller(*FIRST_CALLOC).is_runtime()
+}
 
 /// Runs the start of a job without waking an allocator that comes before this library.
 ///
@@ -140,14 +154,16 @@ static IS_BORROWED: AtomicBool = AtomicBool::new(false);
 /// be local, and some make that a gigabyte.
 pub(crate) fn without_the_programs<T>(start: impl FnOnce() -> T) -> T {
     extern "C" fn calloc_locally(count: usize, bytes: usize) -> Block {
-        local::allocate(count.saturating_mul(bytes), MIN_ALIGN_BYTES, true)
+        if Thread::current().is_inside() {
+            return local::allocate(count.saturating_mul(bytes), MIN_ALIGN_BYTES, true);
+        }
+        // SAFETY: that is its signature.
+        unsafe { std::mem::transmute::<usize, extern "C" fn(usize, usize) -> Block>(*FIRST_CALLOC)(count, bytes) }
     }
-    // A worker must not search again, which would clear the program's `dlerror`.
-    static THEIRS: LazyLock<usize> = LazyLock::new(|| symbols::first(c"calloc"));
-    let (theirs, ours) = (*THEIRS, (calloc_locally as *const ()).addr());
-    if Caller(theirs).is_runtime() {
+    if !is_the_programs() {
         return start();
     }
+    let (theirs, ours) = (*FIRST_CALLOC, (calloc_locally as *const ()).addr());
     IS_BORROWED.store(true, Relaxed);
     symbols::replace_in_dynamic_linker(theirs, ours);
     let result = start();

@@ -18,7 +18,7 @@ use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, LOW_ADDRESSES, Verdict, bypass, instructions, main_stacks, usual_range_at};
 use farside_shelter::proc::{self, Mapping};
 
-use crate::c_library::glibc::{read_text, say};
+use crate::c_library::glibc::{next, read_text, say};
 use crate::c_library::symbols;
 use crate::state::thread::Thread;
 
@@ -33,15 +33,19 @@ static MAY_SET_HANDLERS: OnceLock<String> = OnceLock::new();
 static WATCHED_STACK: OnceLock<usize> = OnceLock::new();
 static HAS_PLACED_CODE: AtomicBool = AtomicBool::new(false);
 
-/// Searches the code, and reserves the range. `unseen_offsets` are those that the filter lets pass. Call it before any thread starts.
+/// Reserves the range. Call it before the program runs.
+pub(crate) fn prepare() -> io::Result<()> {
+    mapping_area()?.map_or(Ok(()), |usual| reserve(&usual))
+}
+
+/// Searches the code. `unseen_offsets` are those that the filter lets pass. Call it before any tuned code runs.
 pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
-    if let Some(usual) = mapping_area()? {
-        reserve(&usual)?;
-    }
     let maps = std::fs::read("/proc/self/maps")?;
     let code: Vec<_> = proc::mappings(&maps).filter_map(Code::of).collect();
     // Their calls have stand-ins, or are the runtime's. An auditing library has another copy of the same files.
-    let functions = [symbols::in_glibc(c"_exit"), symbols::next(c"__tls_get_addr"), (survey as *const ()).addr()];
+    // SAFETY: it is not called.
+    let in_dynamic_linker = unsafe { next!(c"__tls_get_addr" as unsafe extern "C" fn()) } as usize;
+    let functions = [symbols::in_glibc(c"_exit"), in_dynamic_linker, (survey as *const ()).addr()];
     let known: Vec<_> = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it))).collect();
     for code in code.iter().filter(|code| known.iter().all(|known| known.path != code.path)) {
         // The gate stops every such call of an executable's.

@@ -34,6 +34,9 @@ pub(super) fn begin() {
     IS_ESTRANGED.store(true, Relaxed);
     farside_shelter::unshare_ending();
     connection::lineage().for_each(|job| _ = job.place.job_state.let_go());
+    if let Some(welcome) = crate::job::dormancy::welcome() {
+        let _ = welcome.job_state.let_go();
+    }
     for (_, connection) in connection::servers() {
         let Some(socket) = connection.socket() else { continue };
         let _ = Message::Estranged.send(socket, None);

@@ -37,7 +37,7 @@ use crate::c_library::diversion;
 use crate::c_library::glibc::{self, __clone, Start, exit_now, say};
 use crate::job::descriptors;
 use crate::job::wires::keep_writable;
-use crate::job::{JOB, Job, local_ranges};
+use crate::job::{JOB, Job, dormancy, local_ranges};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::state::withheld::Withheld;
@@ -288,7 +288,8 @@ pub(crate) fn in_place<T>(end_threads: impl FnOnce() -> Option<T>) -> Option<T> 
     })
 }
 
-fn become_forked_child() {
+/// Call it in a process that has no thread of ours, when it begins.
+pub(crate) fn become_forked_child() {
     farside_shelter::note_fork();
     FORKED.store(std::process::id(), Relaxed);
     if !filters::FORBIDS_PTRACER.load(Relaxed) {
@@ -312,9 +313,9 @@ pub(crate) fn between_forks<T>(call: impl FnOnce() -> T) -> T {
 }
 
 fn prepare() {
-    let Some(job) = JOB.get() else { return };
-    job.place.job_state.note_spawn();
-    let here = (&raw const job).addr();
+    let Some(job_state) = dormancy::job_state() else { return };
+    job_state.note_spawn();
+    let here = (&raw const job_state).addr();
     Thread::current().inside(|| {
         // In here that spares the signals which simply end the process, as it may have to wait for the lenders.
         let signals = SignalMask::block();
@@ -322,7 +323,8 @@ fn prepare() {
         let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let mut room = None;
         let is_refused = !announce_to_guardian(&mut room);
-        if Mode::get() == Mode::Far {
+        // A step's runtime may have started while this thread waited for its turn.
+        if let (Mode::Far, Some(job)) = (Mode::get(), JOB.get()) {
             lighten(job);
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
             job.cache.forks.begin_fork();
@@ -444,8 +446,8 @@ fn take_forking() -> Option<Forking> {
 
 fn in_parent() {
     Thread::current().inside(|| {
-        let (Some(forking), Some(job)) = (take_forking(), JOB.get()) else { return };
-        if Mode::get() == Mode::Far {
+        let Some(forking) = take_forking() else { return };
+        if let (Mode::Far, Some(job)) = (Mode::get(), JOB.get()) {
             job.cache.forks.end_fork();
             if let Some(error) = &forking.failure {
                 if matches!(error.raw_os_error(), Some(libc::EPIPE | libc::ECONNRESET)) {
@@ -469,12 +471,11 @@ fn in_parent() {
 fn in_child() {
     // Little of the program's own stack can be relied on yet.
     farside_critical::run(|| {
-        let (Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack, .. }), Some(job)) =
-            (take_forking(), JOB.get())
-        else {
+        let Some(Forking { _signals, _turn, _ranges, mut withheld, failure, room, stack, .. }) = take_forking() else {
             return;
         };
         become_forked_child();
+        dormancy::note_fork();
         if failure.is_some() {
             // The parent ends the job.
             exit_now(EXIT_REFUSED);
@@ -483,9 +484,7 @@ fn in_child() {
         // The wires are the parent's.
         std::mem::forget(stack);
         let is_jobs_child = Mode::get() == Mode::Far;
-        if !is_jobs_child && !is_served() {
-            return withheld.unmap_in_child();
-        }
+        let Some(job) = JOB.get().filter(|_| is_jobs_child || is_served()) else { return withheld.unmap_in_child() };
         Mode::Forked.set();
         farside_sections::note_forked();
         Thread::current().leave_heap(false);

@@ -2,7 +2,6 @@
 
 use std::ffi::{c_int, c_long, c_uint};
 use std::os::fd::RawFd;
-use std::sync::atomic::AtomicBool;
 
 use farside_gate::{Call, Verdict, bypass};
 use rustix::process::{Resource, getrlimit};
@@ -16,9 +15,6 @@ unsafe extern "C" {
     fn __close(descriptor: c_int) -> c_int;
     fn __dup2(from: c_int, onto: c_int) -> c_int;
 }
-
-/// Whether the runtime has retreated to leave the program all of its numbers, and tuned code has yet to be told.
-pub(crate) static ARE_SCARCE: AtomicBool = AtomicBool::new(false);
 
 /// Makes room for the job's sockets, above the program's own descriptors.
 pub(crate) fn open_shelter() {

@@ -1,12 +1,12 @@
 //! When a child comes to use far memory.
 //!
-//! Most children are small, so their first blocks are the C library's. One that outgrows that [wakes](Job::wake). If it was forked and has
-//! not called `exec`, it first has to start a runtime of its own, and is then a *worker*.
+//! Most children are small, so their first blocks are the C library's. One that outgrows that [wakes](Job::wake). It first has to start a
+//! runtime of its own. One that has inherited a heap is then a *worker*; any other was [dormant](dormancy).
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
-use super::{JOB, Job, local_ranges, meter, rings};
+use super::{JOB, Job, dormancy, local_ranges, meter, rings};
 use crate::c_library::glibc::say;
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
@@ -49,12 +49,16 @@ pub(crate) fn are_workers_forbidden() -> bool {
 /// Whether the program's new block of this size is to be far. If so, the mode is [`Mode::Far`] from now on.
 #[inline]
 pub(crate) fn is_for_far_memory(bytes: usize) -> bool {
-    let Some(job) = JOB.get() else { return false };
     let has_grown = || {
         let add = |before: usize| before.checked_add(bytes).filter(|&sum| sum <= SMALL_BYTES);
         ALLOCATED_BYTES.fetch_update(Relaxed, Relaxed, add).is_err()
     };
-    match Mode::get() {
+    let mode = Mode::get();
+    if mode == Mode::Far {
+        dormancy::await_start();
+    }
+    let Some(job) = JOB.get() else { return mode == Mode::Forked && has_grown() && wake_for_far_memory() };
+    match mode {
         Mode::Far if STAYS_LOCAL.load(Relaxed) => false,
         Mode::Far if has_only_addresses() => (!is_small(job) || has_grown()) && wake_for_far_memory(),
         Mode::Far => job.place.has_woken().unwrap_or_else(|| has_grown() && wake_for_far_memory()),
@@ -96,8 +100,8 @@ fn has_only_addresses() -> bool {
 
 fn wake() -> bool {
     let thread = Thread::current();
-    if !thread.is_inside() {
-        expect_growth();
+    if !thread.is_inside() && may_become_worker() {
+        become_worker();
     }
     Mode::get() == Mode::Far && !STAYS_LOCAL.load(Relaxed) && thread.inside(|| JOB.get().is_some_and(Job::wake))
 }
@@ -111,33 +115,47 @@ pub(crate) fn wake_for_adoption(job: &Job, is_served: bool) -> bool {
 
 /// Whether a forked child, or one of its own children, could yet have far memory.
 pub(crate) fn may_become_worker() -> bool {
-    !are_workers_forbidden() && JOB.get().is_some_and(|job| job.place.has_far_children)
+    !are_workers_forbidden() && JOB.get().map_or_else(dormancy::is_dormant, |job| job.place.has_far_children)
 }
 
-/// Call it before the program starts a thread, after which a forked child could not [become a worker](become_worker).
-pub(crate) fn expect_growth() {
-    if may_become_worker() {
+/// Call it before the program starts a thread, after which a child that has inherited a heap could not [become a worker](become_worker).
+///
+/// Nor could a dormant one that `has_own_allocator`. Its start would come under that allocator's lock, and would wait for the dynamic
+/// linker's, whose holder may be waiting for the allocator.
+pub(crate) fn expect_thread(has_own_allocator: bool) {
+    if may_become_worker() && (has_own_allocator || !dormancy::is_dormant()) {
         become_worker();
     }
 }
 
-/// Gives a forked child its one chance to start a runtime.
-///
-/// A start borrows the dynamic linker's allocator and low descriptors, and replaces handlers. No other thread may see that.
-pub(crate) fn become_worker() {
-    let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
-    let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MAX_GENERATIONS);
-    parent.into_iter().for_each(|parent| Thread::current().inside(|| start_worker(parent)));
+/// Call it before a call after which a dormant step might be unable to start a runtime, such as a change of user.
+pub(crate) fn expect_loss_of_rights() {
+    if dormancy::is_unforked() && !Thread::current().is_inside() {
+        become_worker();
+    }
+    dormancy::await_start();
 }
 
-fn start_worker(parent: &'static Job) {
+/// Gives a child its one chance to start a runtime. One that has inherited a heap begins much anew, which no other thread may see.
+pub(crate) fn become_worker() {
+    if dormancy::is_dormant() && CANDIDATE.load(Relaxed) == std::process::id() {
+        return dormancy::start_runtime();
+    }
+    dormancy::await_start();
+    let may = IS_MAIN_THREAD.replace(false) && CANDIDATE.load(Relaxed) == std::process::id();
+    let parent = JOB.get().filter(|job| may && Mode::get() == Mode::Forked && job.generation() + 1 < MAX_GENERATIONS);
+    parent.into_iter().for_each(|parent| Thread::current().inside(|| grow(|| (parent.start_worker)(parent))));
+}
+
+/// Calls `start`, which tries to give this child a heap, and settles whether its blocks may go there.
+pub(crate) fn grow(start: impl FnOnce()) {
     // A cache needs this file and its like, which are root's in a process that is not dumpable.
     if std::fs::File::open("/proc/self/mem").is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied) {
         return;
     }
     STAYS_LOCAL.store(true, Relaxed);
     local_ranges::complete();
-    (parent.start_worker)(parent);
+    start();
     let Some(job) = JOB.get().filter(|_| Mode::get() == Mode::Far) else { return };
     // One is the gate's.
     let is_unconfined = job.place.job_state.filters.load(Relaxed) <= 1;
@@ -145,7 +163,7 @@ fn start_worker(parent: &'static Job) {
     STAYS_LOCAL.store(!is_safe || !job.place.has_far_children, Relaxed);
     if !is_safe && job.place.has_far_children {
         say(format_args!(
-            "a forked child of {} stays in local memory, as it has made an io_uring by a bare instruction. Have it call \
+            "a child of the job, {}, stays in local memory, as it has made an io_uring by a bare instruction. Have it call \
              `farside_sync`, or allocate 8 MiB, before that",
             job.program
         ));

@@ -3,6 +3,7 @@
 pub(crate) mod core_dump;
 pub(crate) mod descriptors;
 pub(crate) mod direct_io;
+pub(crate) mod dormancy;
 mod growth;
 pub(crate) mod local_ranges;
 mod meter;
@@ -33,9 +34,9 @@ use crate::state::backing::FarMemory;
 use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 pub(crate) use growth::{
-    MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_growth, forbid_workers,
-    is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free, wake_for_addresses,
-    wake_for_adoption,
+    MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_loss_of_rights, expect_thread,
+    forbid_workers, grow, is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free,
+    wake_for_addresses, wake_for_adoption,
 };
 use place::Place;
 use reporting::Reporter;
@@ -180,6 +181,7 @@ pub(crate) fn start(
         addresses: older.map_or(FAR_RANGE, |older| older.cache.space.untouched()),
         ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
     };
+    dormancy::release_addresses();
     let cache = Cache::start(config, Arc::clone(&store))?;
 
     // What cannot be given back is sized for an even share among the processes that there are.
@@ -214,7 +216,6 @@ pub(crate) fn start(
         }
     })?;
 
-    let program = std::env::current_exe().ok().and_then(|path| Some(path.file_name()?.to_string_lossy().into_owned()));
     let job = JOB.set(Job {
         older,
         start_worker,
@@ -225,7 +226,7 @@ pub(crate) fn start(
         has_forked: AtomicBool::new(false),
         exits_if_full,
         process_mark: farside_shelter::process_mark(),
-        program: program.unwrap_or_default(),
+        program: program_name(),
         started: Instant::now(),
         timeline: Timeline::default(),
         reporter: Reporter::new(feed, stats_path),
@@ -233,6 +234,12 @@ pub(crate) fn start(
     job.start_reporting(before_exit)?;
     Mode::Far.set();
     Ok(())
+}
+
+/// The name of this process's executable file.
+pub(crate) fn program_name() -> String {
+    let path = std::env::current_exe().unwrap_or_default();
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }
 
 /// Call it before an exit or an `exec`, which drop the stores in the shared cache unsent. Soft-dirty tracking cannot be undone, so

@@ -12,6 +12,7 @@ mod far;
 pub(crate) mod flags;
 mod forked;
 mod growth;
+pub(crate) mod hidden;
 mod hints;
 mod io_uring;
 mod local;
@@ -24,7 +25,7 @@ use std::ffi::c_int;
 
 use farside_abi::FAR_RANGE;
 use farside_cache::Change;
-use farside_gate::{Call, MADV_GUARD_INSTALL, MIN_FAR_BYTES, Verdict, bypass};
+use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 use farside_heap::PAGE_BYTES;
 use libc::PROT_READ;
 
@@ -34,7 +35,7 @@ pub(crate) use self::forked::private_mappings;
 pub(crate) use self::growth::grow_into_far_memory;
 pub(crate) use self::hints::map_with_hint;
 pub(crate) use self::placement::{MAX_CHUNK_BYTES, lock_if_asked, map, may_be_a_reservation, set_stack};
-use crate::job::{self, local_ranges};
+use crate::job::{self, dormancy, local_ranges};
 use crate::state::backing::is_far;
 use crate::state::mode::{Mode, is_own};
 
@@ -62,7 +63,7 @@ fn decide_and_note(call: &Call) -> Verdict {
             let target = Some(call.arguments[4]).filter(|_| call.int(3) & libc::MREMAP_FIXED != 0);
             let may_copy = (!old.is_empty() || forked::is_inherited(address)) && !is_own(address);
             let copied = target.filter(|&target| may_copy && is_far(target) && is_own(target)).and_then(|_| {
-                note_local(call);
+                hidden::note(call);
                 forked::copy_into_own(call)
             });
             let result = copied.unwrap_or_else(|| match decide(call) {
@@ -103,7 +104,12 @@ fn decide(call: &Call) -> Verdict {
         libc::SYS_ioctl if Mode::get() == Mode::Far || crate::fork::is_served() => {
             placement::unregister_userfaults(call)
         }
-        _ if Mode::get() == Mode::Forked => forked::serve(call),
+        _ if Mode::get() == Mode::Forked => {
+            if dormancy::is_dormant() {
+                hidden::note(call);
+            }
+            forked::serve(call)
+        }
         _ if let Some(is_mixed) = forked::concerns_inherited_memory(call) => match is_mixed {
             true if call.number == libc::SYS_mremap && forked::is_inherited(address) => {
                 Verdict::Return(placement::move_over_with_advice(call))
@@ -118,7 +124,7 @@ fn decide(call: &Call) -> Verdict {
         },
         libc::SYS_process_madvise => advice::advise_process(call),
         libc::SYS_mremap => {
-            note_local(call);
+            hidden::note(call);
             placement::remap(call)
         }
         libc::SYS_shmat => placement::attach(call),
@@ -128,7 +134,7 @@ fn decide(call: &Call) -> Verdict {
         }
         _ if !touches_far => {
             crate::state::pool::note(call);
-            note_local(call);
+            hidden::note(call);
             reservations::admit(call).map_or_else(|error| done(Err(error)), |()| Verdict::Proceed)
         }
         libc::SYS_mmap => Verdict::Return(placement::map_fixed(call).map(|()| address)),
@@ -165,20 +171,4 @@ fn protect(call: &Call, key: Option<c_int>) -> Result<(), c_int> {
         return change(range, Change::Protect(protection, key));
     }
     far::open_and_change(range, Change::Protect(protection, key))
-}
-
-/// Look-ahead reads global variables and stacks too, so it must hear of those that are about to become unreadable.
-fn note_local(call: &Call) {
-    let [address, bytes, ..] = call.arguments;
-    let hides = match call.number {
-        libc::SYS_munmap | libc::SYS_mremap => {
-            return farside_sections::avoid_hole(address..address.saturating_add(bytes));
-        }
-        libc::SYS_mmap | libc::SYS_mprotect => call.int(2) & PROT_READ == 0,
-        libc::SYS_madvise => call.int(2) == MADV_GUARD_INSTALL,
-        number => number == libc::SYS_pkey_mprotect,
-    };
-    if hides && !is_far(address) {
-        farside_sections::avoid(address..address.saturating_add(bytes));
-    }
 }

@@ -21,8 +21,7 @@ use libc::{sighandler_t, siginfo_t};
 
 use crate::c_library::glibc::{self, next};
 use crate::c_library::{diversion, interruptions, usual_addresses};
-use crate::job::core_dump;
-use crate::job::{JOB, Job};
+use crate::job::{JOB, Job, core_dump, dormancy};
 use crate::signalling::signal_queue;
 pub(crate) use crate::signalling::signal_queue::FIRST_QUEUED_SIGNAL;
 use crate::state::mode::Mode;
@@ -268,8 +267,13 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
         farside_critical::note_handled(signal);
     }
     // The child of a `vfork` has handlers of its own, but shares the table above with the job.
-    let is_job = || JOB.get().is_none_or(Job::is_this_process);
-    let (before, old) = if is_handler && matches!(Mode::get(), Mode::Far | Mode::Profiling) && is_job() {
+    let has_stand_ins = || match Mode::get() {
+        Mode::Far | Mode::Profiling => JOB.get().is_none_or(Job::is_this_process),
+        // A step's runtime may be starting on another thread.
+        Mode::Forked => dormancy::is_this_process() || JOB.get().is_some_and(Job::is_this_process),
+        Mode::Plain => false,
+    };
+    let (before, old) = if is_handler && has_stand_ins() {
         if FAULTS.contains(&signal) && !is_left_to_rust(signal) {
             Thread::current().inside(farside_sections::stop_buffering);
         }

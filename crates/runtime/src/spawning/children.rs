@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::c_library::environment::{self, Strings};
 use crate::c_library::limits;
-use crate::job::JOB;
+use crate::job::{JOB, Job, dormancy};
 use crate::state::thread::ExitKey;
 
 /// For the variables' names, and the invitation.
@@ -45,12 +45,13 @@ pub(crate) fn prepare() {
 /// # Safety
 /// They are what `execve` takes.
 pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strings, exec: impl Fn(Strings)) {
-    let Some(job) = JOB.get() else { return exec(given) };
-    let exec = |list| farside_cache::passing_on_huge_page_switch(|| !job.is_this_process(), || exec(list));
-    if job.place.is_first() && job.is_this_process() {
+    let Some(job_state) = dormancy::job_state() else { return exec(given) };
+    let is_this_process = JOB.get().map_or_else(dormancy::is_this_process, Job::is_this_process);
+    let exec = |list| farside_cache::passing_on_huge_page_switch(|| !is_this_process, || exec(list));
+    if is_this_process && JOB.get().is_some_and(|job| job.place.is_first()) {
         return limits::around_exec(|| exec(given));
     }
-    job.place.job_state.note_spawn();
+    job_state.note_spawn();
     // SAFETY: both have been found readable.
     let extend = |invitation| unsafe {
         let is_possible = environment::is_readable(path) && environment::are_readable(given) && has_addresses();
@@ -65,13 +66,13 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
         }
         limits::around_stock_exec(may_ask, || *may_succeed, || exec(given));
     };
-    let Some(list) = job.place.invitation.as_ref().filter(|_| job.place.has_far_children).and_then(extend) else {
+    let Some(list) = invitation().filter(|_| has_far_children()).and_then(extend) else {
         return stay_local();
     };
     // SAFETY: it has been found readable.
     let fits = environment::fit_an_exec(unsafe { CStr::from_ptr(path) }.count_bytes(), arguments, given);
     let exec = |list| limits::around_exec(|| exec(list));
-    if !fits || job.is_this_process() && !crate::threads::pthread::is_only_thread() {
+    if !fits || is_this_process && !crate::threads::pthread::is_only_thread() {
         exec(list);
     } else {
         farside_launch::with_own_addresses(|| exec(list));
@@ -82,18 +83,28 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     }
 }
 
+/// By which a child calls the agent. `None` if no child can.
+pub(crate) fn invitation() -> Option<&'static Invitation> {
+    JOB.get().map_or_else(|| Some(&dormancy::welcome()?.invitation), |job| job.place.invitation.as_ref())
+}
+
+/// A step is invited only if that is so.
+fn has_far_children() -> bool {
+    JOB.get().map_or_else(dormancy::is_dormant, |job| job.place.has_far_children)
+}
+
 /// Call it before the `exec` of a program that will not join the job, as a rerun would not see that. False if the gatekeeper is dead;
 /// the `exec` then fails with `ENOSYS`, as the loading of any other program does.
 pub(crate) fn announce_local_program() -> bool {
-    match JOB.get().map(|job| &job.place.job_state.unseen).filter(|unseen| unseen.is_heard()) {
+    match dormancy::job_state().map(|job_state| &job_state.unseen).filter(|unseen| unseen.is_heard()) {
         Some(unseen) => unseen.announce(farside_gate::is_behind_gate),
-        None => JOB.get().is_none() || farside_gate::announce_local_program(),
+        None => dormancy::job_state().is_none() || farside_gate::announce_local_program(),
     }
 }
 
 /// False if a filter of the program's might forbid that, and nothing else needs the call.
 pub(crate) fn may_ask_for_limits() -> bool {
-    JOB.get().is_some_and(|job| job.place.has_far_children) || !crate::job::are_workers_forbidden()
+    has_far_children() || !crate::job::are_workers_forbidden()
 }
 
 /// False if the kernel is sure to refuse an `exec`, after which the process goes on. A search of `PATH` tries files that are not there,

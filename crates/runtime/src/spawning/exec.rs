@@ -43,6 +43,7 @@ unsafe fn replace(
     program: impl FnOnce() -> PathBuf,
     exec: impl FnOnce(Strings) -> c_int,
 ) -> c_int {
+    crate::job::dormancy::await_start();
     // The kernel refuses what cannot be read.
     let Some(job) = JOB.get().filter(|job| job.is_this_process() && is_readable(name) && are_readable(environment))
     else {

@@ -10,10 +10,9 @@ use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
 
 use crate::c_library::own_threads;
-use crate::c_library::symbols::Library;
 use crate::fork;
 use crate::job::descriptors;
-use crate::job::{self, JOB};
+use crate::job::{self, JOB, dormancy};
 use crate::signalling::signals::SIGSETXID;
 use crate::state::mode::{self, Mode};
 use crate::state::thread::Thread;
@@ -55,15 +54,6 @@ pub(crate) fn retreat() -> bool {
     })
 }
 
-/// Call it before the program runs. Under a low limit on open files it may need those numbers that ours have taken.
-/// Tuned code has far memory from its start.
-pub(crate) fn if_descriptors_are_scarce() {
-    let [soft, hard] = farside_shelter::file_limits();
-    let are_scarce = soft < farside_shelter::USUAL_FLOOR as u64 && !farside_shelter::has_room_above(soft, hard);
-    let is_tuned = || Library::executable().bindings_of(c"farside_load_3").next().is_some();
-    descriptors::ARE_SCARCE.store(are_scarce && !is_tuned() && retreat(), SeqCst);
-}
-
 /// Call it after each verdict. A thread of ours that has made the retreat follows the others.
 pub(crate) fn end_if_left_behind() {
     if IS_LEFT_BEHIND.get() {
@@ -81,6 +71,10 @@ pub(crate) fn make_way_for(call: &Call) {
         (libc::SYS_mremap, flags) if flags & libc::MREMAP_FIXED != 0 => (target, new_bytes),
         _ => return,
     };
+    let is_reserved = start < farside_abi::FAR_RANGE.end && start.saturating_add(bytes) > farside_abi::FAR_BASE;
+    if is_reserved && dormancy::is_this_process() && dormancy::has_whole_reservation() {
+        return dormancy::release_addresses();
+    }
     let Some(unused) = JOB.get().map(|job| job.cache.space.untouched()) else { return };
     let is_far = start < unused.end && start.saturating_add(bytes) > farside_abi::FAR_BASE;
     let unused = match JOB.get() {

@@ -12,14 +12,14 @@ use farside_launch::proxy::{Outcome, persist, send_heap};
 
 use crate::c_library::environment;
 use crate::c_library::glibc::read_memory;
-use crate::job::{self, JOB, local_ranges};
+use crate::job::{self, JOB, dormancy, local_ranges};
 use crate::mappings;
 
 /// Saves all but what the guardian serves. `None` if the heap cannot be brought to the agent.
 pub(crate) fn sync() -> Option<Outcome> {
     let by_itself = (!job::are_workers_forbidden()).then(|| persist(send_to_agent)).and_then(io::Result::ok);
     by_itself.or_else(|| {
-        let heap = JOB.get().map(|_| heap()).transpose().ok()?;
+        let heap = dormancy::job_state().map(|_| heap()).transpose().ok()?;
         match farside_gate::sync_from_outside(heap.as_deref()).map_err(|error| error.raw_os_error()) {
             Ok(()) => Some(Ok(())),
             Err(Some(libc::ENOMEM)) => Some(Err((libc::ENOMEM, "there is no room for a copy of this heap".into()))),
@@ -30,7 +30,7 @@ pub(crate) fn sync() -> Option<Outcome> {
 }
 
 fn send_to_agent() -> io::Result<Outcome> {
-    let inherited = JOB.get().and_then(|job| job.place.invitation.as_ref()).map(Invitation::call_for_sync);
+    let inherited = super::children::invitation().map(Invitation::call_for_sync);
     let link = inherited.or_else(|| Invitation::follow_for_sync(environment::INVITATION.get()?));
     let link = link.ok_or(io::ErrorKind::NotConnected)??;
     let page_map = File::from(farside_shelter::passing::receive(&link)?.ok_or(io::ErrorKind::ConnectionRefused)?);
@@ -52,6 +52,7 @@ fn heap() -> io::Result<Vec<Range<usize>>> {
             let inherited = FAR_BASE - MAX_POOL_BYTES..job.cache.space.untouched().start;
             local_ranges::all().into_iter().chain([inherited]).collect()
         }
+        None if dormancy::is_dormant() => local_ranges::all(),
         None => {
             let all = mappings::private_mappings().map_err(io::Error::from_raw_os_error)?;
             // The kernel lists a page of its own too.

@@ -7,7 +7,7 @@ use farside_shelter::Latest;
 
 use crate::state::backing::FarMemory;
 
-/// It is set at start-up, and changes only in a forked child.
+/// It is set at start-up, and changes only in a child.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Mode {
@@ -17,7 +17,7 @@ pub(crate) enum Mode {
     Far,
     /// An instrumented program under `farside tune`: glibc allocates, and the profiler is told.
     Profiling,
-    /// A job's forked child, while it is small. It allocates from glibc. Blocks that it has inherited are never freed.
+    /// A job's forked child or dormant step, which has no thread of ours. It allocates from glibc. Blocks that it has inherited are never freed.
     Forked,
 }
 

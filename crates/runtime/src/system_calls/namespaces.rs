@@ -9,7 +9,8 @@ use crate::job::{JOB, Job};
 use crate::spawning::retreat::retreat;
 use crate::state::thread::Thread;
 
-const FOR_ONE_THREAD: c_int = libc::CLONE_NEWUSER | libc::CLONE_THREAD | libc::CLONE_SIGHAND | libc::CLONE_VM;
+pub(super) const FOR_ONE_THREAD: c_int =
+    libc::CLONE_NEWUSER | libc::CLONE_THREAD | libc::CLONE_SIGHAND | libc::CLONE_VM;
 
 /// Makes an `unshare` or `setns` that our threads could be in the way of. `None` for any other call.
 ///

@@ -22,7 +22,7 @@ const NEVER: &[u8] = b"2\n";
 pub(super) unsafe fn deny(call: &Call, file: c_int) {
     // SAFETY: the kernel has read that path.
     let is_setting = || unsafe { CStr::from_ptr(call.arguments[0] as _) } == SETTING;
-    if matches!(Mode::get(), Mode::Far)
+    if (Mode::get() == Mode::Far || crate::job::dormancy::is_dormant())
         && call.int(1) == libc::O_RDONLY
         && is_setting()
         && let Ok((answer, feed)) = pipe_with(PipeFlags::CLOEXEC)

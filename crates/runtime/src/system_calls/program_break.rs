@@ -13,7 +13,7 @@ use farside_gate::Call;
 
 use crate::c_library::caller::{Caller, export_with_caller};
 use crate::c_library::glibc::{next, say};
-use crate::job::{self, JOB, local_ranges};
+use crate::job::{self, JOB, dormancy, local_ranges};
 use crate::mappings;
 use crate::state::backing::is_far;
 use crate::state::thread::Thread;
@@ -39,7 +39,7 @@ export_with_caller!(__sbrk(step_bytes: isize) -> c_long, "rsi" => sbrk_for);
 fn far_break() -> Option<Result<usize, c_int>> {
     let (thread, is_reserved) = (Thread::current(), BREAK.load(Relaxed) != 0);
     if !is_reserved && (IS_KERNELS.load(Relaxed) || !job::wake_for_addresses()) {
-        IS_KERNELS.store(JOB.get().is_some(), Relaxed);
+        IS_KERNELS.store(dormancy::job_state().is_some(), Relaxed);
         return None;
     }
     let job = JOB.get()?;
@@ -103,7 +103,7 @@ fn has_known_break(caller: Caller) -> bool {
 /// What the far break has given out stays valid.
 fn keep_kernels_break() {
     BREAK.store(0, Relaxed);
-    if JOB.get().is_some() && !IS_KERNELS.swap(true, Relaxed) {
+    if dormancy::job_state().is_some() && !IS_KERNELS.swap(true, Relaxed) {
         Thread::current().inside(|| {
             say("the program relies on the address of its break, so that heap is local and counts against --local-memory");
         });
@@ -111,7 +111,11 @@ fn keep_kernels_break() {
 }
 
 unsafe extern "C" fn sbrk_for(step_bytes: isize, caller: Caller) -> c_long {
-    if BREAK.load(Relaxed) == 0 && !IS_KERNELS.load(Relaxed) && JOB.get().is_some() && has_known_break(caller) {
+    if BREAK.load(Relaxed) == 0
+        && !IS_KERNELS.load(Relaxed)
+        && dormancy::job_state().is_some()
+        && has_known_break(caller)
+    {
         keep_kernels_break();
     }
     match far_break() {

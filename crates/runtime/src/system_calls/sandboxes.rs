@@ -15,6 +15,7 @@ use crate::job::{JOB, Job};
 use crate::signalling::signals::SIGSETXID;
 use crate::spawning::retreat::retreat;
 use crate::state::mode::Mode;
+use crate::state::thread::Thread;
 
 const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 const UFFDIO_MOVE: c_int = farside_shelter::userfault::UFFDIO_MOVE.cast_signed();
@@ -97,15 +98,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
         let must_wait = Mode::get() == Mode::Far && farside_cache::may_borrow_huge_page_switch();
         return if must_wait { farside_cache::with_huge_page_switch(make) } else { Verdict::Proceed };
     }
-    let (third, new_limit) = (call.arguments[2], limits::Change::of(call));
-    let new_filter = match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
-        // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
-        (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
-        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, _) | (libc::SYS_prctl, _, libc::SECCOMP_MODE_FILTER) => {
-            read_filter(third)
-        }
-        _ => None,
-    };
+    let (new_filter, new_limit) = (filter_set_by(call), limits::Change::of(call));
     let proceed = || {
         // The child of a `vfork` would note its filter in the job's memory.
         if let Some(filter) =
@@ -144,14 +137,50 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     })
 }
 
+fn filter_set_by(call: &Call) -> Option<Vec<u8>> {
+    match (call.number, call.int(0).cast_unsigned(), call.int(1).cast_unsigned()) {
+        // The kernel refuses a second listener by itself. That is how a nested `farside run` learns of the gate.
+        (libc::SYS_seccomp, _, flags) if u64::from(flags) & libc::SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 => None,
+        (libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, _) => read_filter(call.arguments[2]),
+        (libc::SYS_prctl, _, libc::SECCOMP_MODE_FILTER) if call.int(0) == libc::PR_SET_SECCOMP => {
+            read_filter(call.arguments[2])
+        }
+        _ => None,
+    }
+}
+
+/// Whether a runtime could not start after this call, although one that has started before it goes on working.
+pub(crate) fn may_prevent_a_start(call: &Call) -> bool {
+    let bounds_threads = |resource: c_int| resource.cast_unsigned() == libc::RLIMIT_NPROC;
+    match call.number {
+        libc::SYS_chroot | libc::SYS_pivot_root | libc::SYS_capset | libc::SYS_landlock_restrict_self => true,
+        libc::SYS_setns => true,
+        libc::SYS_unshare => call.int(0) & super::namespaces::FOR_ONE_THREAD == 0,
+        libc::SYS_setrlimit => bounds_threads(call.int(0)),
+        libc::SYS_prlimit64 => bounds_threads(call.int(1)) && call.arguments[2] != 0,
+        libc::SYS_prctl if call.int(0) == libc::PR_SET_DUMPABLE => call.int(1) == 0,
+        libc::SYS_prctl | libc::SYS_seccomp => {
+            Thread::current().inside(|| filter_set_by(call).is_some_and(|filter| object_to_filter(&filter).is_none()))
+        }
+        _ => false,
+    }
+}
+
+/// Does without the [`DISPENSABLE`] calls that have a bit in `forbidden`.
+pub(crate) fn do_without_calls(forbidden: u32) {
+    let calls = DISPENSABLE.into_iter().enumerate().filter(|(index, _)| forbidden >> index & 1 == 1);
+    calls.for_each(|(_, (.., do_without))| do_without());
+}
+
 /// A filter that the job has inherited cannot be read. So children try the [`DISPENSABLE`] calls, in case it kills whoever makes
-/// one. Call it before any thread starts.
-pub(crate) fn try_inherited_filters() {
-    for (number, arguments, do_without) in DISPENSABLE {
+/// one. Returns a bit for each that it does. Call it before any thread starts.
+pub(crate) fn try_inherited_filters() -> u32 {
+    let mut forbidden = 0;
+    for (index, (number, arguments, _)) in DISPENSABLE.into_iter().enumerate() {
         let mut status: c_int = 0;
         // SAFETY: with no flags this is a `fork` whose child sends no signal. That only makes a call on no bytes.
         let has_survived = unsafe {
-            let Ok(child) = bypass(&Call::new(libc::SYS_clone, &[])) else { return };
+            let Ok(child) = bypass(&Call::new(libc::SYS_clone, &[])) else { break };
             if child == 0 {
                 libc::prctl(libc::PR_SET_DUMPABLE, 0);
                 let _ = bypass(&call_of(number, arguments));
@@ -160,10 +189,9 @@ pub(crate) fn try_inherited_filters() {
             let waiting = [child, (&raw mut status).expose_provenance(), libc::__WALL as usize];
             bypass(&Call::new(libc::SYS_wait4, &waiting)).is_ok() && status == 0
         };
-        if !has_survived {
-            do_without();
-        }
+        forbidden |= u32::from(!has_survived) << index;
     }
+    forbidden
 }
 
 pub(crate) fn count_filters() -> u32 {

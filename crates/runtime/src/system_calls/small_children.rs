@@ -8,7 +8,7 @@ use crate::c_library::glibc;
 use crate::system_calls::syscall_function::gated_syscall;
 use crate::threads::ids;
 
-/// Call it once, when the runtime has threads. Every kind of fork passes the handlers on.
+/// Call it before the program runs, and again once the runtime has threads. Every kind of fork passes the handlers on.
 pub(crate) fn prepare() {
     farside_gate::take_calls_back(make_bare_call);
     ids::OTHER_USES.get_or_init(|| hear_alarm);

@@ -117,6 +117,7 @@ pub(crate) unsafe extern "C" fn gated_syscall(
             return mremap_for(first, second, third, call.int(3), fifth, caller);
         }
         if farside_gate::sets_user(number) {
+            crate::job::expect_loss_of_rights();
             return returned(note_new_user(|| bypass(&call)));
         }
         // The runtime itself needs the kernel's `pagemap`.

@@ -15,7 +15,7 @@ use farside_launch::EXIT_TRY_AGAIN;
 use crate::c_library::caller::{C_LIBRARY, Caller};
 use crate::c_library::glibc::{self, say};
 use crate::c_library::{diversion, limits, usual_addresses};
-use crate::job::{descriptors, direct_io};
+use crate::job::{descriptors, direct_io, dormancy};
 use crate::mappings;
 use crate::signalling::signals;
 use crate::spawning::{exec, retreat};
@@ -38,7 +38,8 @@ fn serve(call: &Call) -> Verdict {
             BEFORE_EXIT.wait()(call.int(0));
             Verdict::Proceed
         }
-        libc::SYS_setns => Verdict::Proceed,
+        libc::SYS_setns | libc::SYS_chroot | libc::SYS_pivot_root => Verdict::Proceed,
+        libc::SYS_capset | libc::SYS_landlock_restrict_self => Verdict::Proceed,
         libc::SYS_rt_sigaction => signals::serve(call),
         libc::SYS_close | libc::SYS_close_range | libc::SYS_dup2 | libc::SYS_dup3 => descriptors::serve(call),
         libc::SYS_seccomp | libc::SYS_prctl | libc::SYS_setrlimit | libc::SYS_prlimit64 | libc::SYS_unshare => {
@@ -53,14 +54,18 @@ fn serve(call: &Call) -> Verdict {
     }
 }
 
-/// Joins the gate. Call it on the main thread, before the far range is mapped. `before_exit` precedes a raw `exit_group`.
-///
-/// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
-pub(crate) fn start(before_exit: fn(c_int), place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
-    const FORSAKEN: &str =
-        "the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it";
+/// Call it before the program runs. `before_exit` precedes a raw `exit_group`.
+pub(crate) fn prepare(before_exit: fn(c_int)) {
     BEFORE_EXIT.get_or_init(|| before_exit);
     C_LIBRARY.get_or_init(CLibrary::locate);
+}
+
+/// Joins the gate. Call it before the far range is mapped.
+///
+/// `place` is asked first about each stopped call. It does what the stand-ins for `mmap` and `mremap` do before they [`make`] theirs.
+pub(crate) fn start(place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate, String> {
+    const FORSAKEN: &str =
+        "the job's gatekeeper process was killed, and its system calls on far memory cannot be served without it";
     let (joined, prepared) = &*Box::leak(Box::new((OnceLock::<Gate>::new(), Once::new())));
     let (witnessed, witnesses) = std::sync::mpsc::channel();
     let serve_gate = move || {
@@ -131,6 +136,12 @@ pub(crate) unsafe fn make(call: &Call, caller: Caller) -> Result<usize, c_int> {
         let _signals = SignalMask::block();
         Thread::current().inside(|| serve(call))
     };
+    if dormancy::is_dormant() && !caller.is_runtime() && sandboxes::may_prevent_a_start(call) {
+        crate::job::expect_loss_of_rights();
+    }
+    if !caller.is_runtime() {
+        dormancy::await_start();
+    }
     crate::threads::stacks::expect_filter(call);
     let is_ours = is_ours_to_serve(call, caller);
     is_ours.then(|| mappings::adoption::expect(call));

@@ -189,7 +189,8 @@ fn write_at_position(file: usize, from: usize, bytes: usize) -> Option<c_long> {
     let keep_dirty = move |descriptor| {
         is_own_file(descriptor, "clear_refs").then(crate::c_library::soft_dirty::say_that_bits_stay).map(|()| Ok(bytes))
     };
-    let may_clear = (1..=b"4\n\0".len()).contains(&bytes) && Mode::get() == Mode::Far && first_byte(from) == b'4';
+    let may_be_far = || Mode::get() == Mode::Far || crate::job::dormancy::is_dormant();
+    let may_clear = (1..=b"4\n\0".len()).contains(&bytes) && may_be_far() && first_byte(from) == b'4';
     let cleared = may_clear.then(|| in_job(file, keep_dirty)).flatten();
     cleared.or_else(|| transfer(Intent::Write, file, Buffers::One(from, bytes), POSITION))
 }

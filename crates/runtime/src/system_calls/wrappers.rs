@@ -38,6 +38,9 @@ wrappers! {
     prctl(option, second, third, fourth, fifth), "r9" => Call::new(libc::SYS_prctl, &[option, second, third, fourth, fifth]);
     unshare(flags), "rsi" => Call::new(libc::SYS_unshare, &[flags]);
     setns(namespace, kinds), "rdx" => Call::new(libc::SYS_setns, &[namespace, kinds]);
+    chroot(path), "rsi" => Call::new(libc::SYS_chroot, &[path]);
+    pivot_root(new, old), "rdx" => Call::new(libc::SYS_pivot_root, &[new, old]);
+    capset(header, sets), "rdx" => Call::new(libc::SYS_capset, &[header, sets]);
     getrlimit(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, 0, limit]);
     getrlimit64(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, 0, limit]);
     setrlimit(resource, limit), "rdx" => Call::new(libc::SYS_prlimit64, &[0, resource, limit]);

@@ -12,7 +12,7 @@ use farside_cache::SignalMask;
 use farside_gate::{Call, bypass};
 use farside_shelter::PerProcess;
 use libc::{gid_t, siginfo_t, uid_t};
-use rustix::process::getuid;
+use rustix::process::{getgid, getuid};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 
 use crate::c_library::glibc::{errno, next, set_errno};
@@ -150,6 +150,7 @@ unsafe extern "C" fn take_turn(signal: c_int, info: *mut siginfo_t, context: *mu
 unsafe extern "C" fn initgroups(user: *const c_char, group: gid_t) -> c_int {
     // SAFETY: that is its signature, the caller's contract is passed on, and the list is as long as each call is told.
     unsafe {
+        crate::job::expect_loss_of_rights();
         if !has_followers() {
             return next!(c"initgroups" as unsafe extern "C" fn(*const c_char, gid_t) -> c_int)(user, group);
         }
@@ -162,10 +163,19 @@ unsafe extern "C" fn initgroups(user: *const c_char, group: gid_t) -> c_int {
     }
 }
 
+/// Whether any of a call's `ids` is neither the caller's `own` nor left out.
+fn has_another(ids: &[u32], own: u32) -> bool {
+    ids.iter().any(|&id| id != own && id != u32::MAX)
+}
+
+/// Each row has the number of the call if the gate stops it, and then whether it changes anything.
 macro_rules! announced {
-    ($($name:ident $symbol:literal ($($argument:ident: $type:ty),*) $gated:expr;)*) => {$(
+    ($($name:ident $symbol:literal ($($argument:ident: $type:ty),*) $gated:expr, $changes:expr;)*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
+            if Mode::get() != Mode::Plain && $changes {
+                crate::job::expect_loss_of_rights();
+            }
             // SAFETY: that is its signature, and the caller's contract is passed on.
             unsafe {
                 let real = next!($symbol as unsafe extern "C" fn($($type),*) -> c_int);
@@ -176,13 +186,17 @@ macro_rules! announced {
 }
 
 announced! {
-    setuid c"setuid" (user: uid_t) Some(libc::SYS_setuid);
-    setgid c"setgid" (group: gid_t) None;
-    seteuid c"seteuid" (user: uid_t) None;
-    setegid c"setegid" (group: gid_t) None;
-    setreuid c"setreuid" (real: uid_t, effective: uid_t) Some(libc::SYS_setreuid);
-    setregid c"setregid" (real: gid_t, effective: gid_t) None;
-    setresuid c"setresuid" (real: uid_t, effective: uid_t, saved: uid_t) Some(libc::SYS_setresuid);
-    setresgid c"setresgid" (real: gid_t, effective: gid_t, saved: gid_t) None;
-    setgroups c"setgroups" (count: usize, groups: *const gid_t) None;
+    setuid c"setuid" (user: uid_t) Some(libc::SYS_setuid), has_another(&[user], getuid().as_raw());
+    setgid c"setgid" (group: gid_t) None, has_another(&[group], getgid().as_raw());
+    seteuid c"seteuid" (user: uid_t) None, has_another(&[user], getuid().as_raw());
+    setegid c"setegid" (group: gid_t) None, has_another(&[group], getgid().as_raw());
+    setreuid c"setreuid" (real: uid_t, effective: uid_t) Some(libc::SYS_setreuid),
+        has_another(&[real, effective], getuid().as_raw());
+    setregid c"setregid" (real: gid_t, effective: gid_t) None,
+        has_another(&[real, effective], getgid().as_raw());
+    setresuid c"setresuid" (real: uid_t, effective: uid_t, saved: uid_t) Some(libc::SYS_setresuid),
+        has_another(&[real, effective, saved], getuid().as_raw());
+    setresgid c"setresgid" (real: gid_t, effective: gid_t, saved: gid_t) None,
+        has_another(&[real, effective, saved], getgid().as_raw());
+    setgroups c"setgroups" (count: usize, groups: *const gid_t) None, true;
 }

@@ -7,8 +7,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
 use std::str::FromStr;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use farside_abi::PAGE_BYTES;
@@ -23,6 +23,8 @@ use crate::c_library::caller::Caller;
 use crate::c_library::glibc::next;
 pub(crate) use crate::c_library::own_threads::is_own_thread;
 use crate::c_library::own_threads::{self, Expected};
+use crate::c_library::symbols;
+use crate::job::dormancy;
 use crate::job::wires::{self, Purpose};
 use crate::state::backing::is_far;
 use crate::state::mode::Mode;
@@ -56,7 +58,10 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: that is its signature.
     let create = unsafe { next!(c"pthread_create" as Create) };
     if !Caller(routine as usize).is_runtime() {
-        crate::job::expect_growth();
+        crate::job::expect_thread(allocators::is_the_programs());
+        if dormancy::is_dormant() {
+            watch_main_thread();
+        }
         // SAFETY: the caller's contract is passed on.
         return unsafe {
             let mut stack_bytes = 0;
@@ -187,12 +192,16 @@ fn wire_slots_if_far(block: libc::pthread_key_t) {
     }
 }
 
-/// Call it at the start of a job.
-pub(crate) fn locate_slots() {
-    // SAFETY: glibc describes each field of a thread to debuggers by three numbers, of which the last is its offset.
-    let field =
-        unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"_thread_db_pthread_specific".as_ptr()).cast::<[u32; 3]>().as_ref() };
-    field.map(|field| SLOTS_OFFSET.get_or_init(|| field[2] as usize));
+/// Finds what glibc shows of its threads to debuggers. Call it before the program runs.
+pub(crate) fn prepare() {
+    // SAFETY: glibc describes each field of a thread by three numbers, of which the last is its offset.
+    if let Some(field) = unsafe { (symbols::first(c"_thread_db_pthread_specific") as *const [u32; 3]).as_ref() } {
+        SLOTS_OFFSET.get_or_init(|| field[2] as usize);
+    }
+    // SAFETY: glibc changes it atomically.
+    if let Some(count) = unsafe { (symbols::first(c"__nptl_nthreads") as *const AtomicU32).as_ref() } {
+        C_LIBRARYS_COUNT.get_or_init(|| count);
+    }
 }
 
 fn stat_field<T: FromStr>(field: Stat) -> Option<T> {
@@ -232,30 +241,38 @@ pub(crate) fn status_after_bare_exits() -> Option<c_int> {
 }
 
 /// After `pthread_exit` on the main thread, a process ends with its last thread. Ours must not count.
-///
-/// Call this on the main thread.
 pub(crate) fn end_with_the_last_thread() -> io::Result<()> {
-    unsafe extern "C" fn main_thread_ended(_: *mut c_void) {
-        if Mode::get() != Mode::Far {
-            return;
-        }
-        HAS_MAIN_THREAD_LEFT.store(true, SeqCst);
-        Thread::current().inside(|| {
-            std::thread::spawn(|| {
-                while !have_all_ended() {
-                    std::thread::sleep(LAST_THREAD_POLL);
-                }
-                // The program's exit handlers are about to run.
-                Thread::current().leave_heap(false);
-                std::process::exit(0);
-            });
-        });
-    }
     let stat = farside_shelter::shelter(File::open("/proc/self/stat")?);
     STAT.get_or_init(|| stat);
-    // SAFETY: glibc shows it to debuggers, and changes it atomically.
-    let find = || unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"__nptl_nthreads".as_ptr()).cast::<AtomicU32>().as_ref() };
-    C_LIBRARYS_COUNT.get().copied().or_else(find).map(|count| C_LIBRARYS_COUNT.set(count));
-    ExitKey::new(main_thread_ended).arm(NonNull::dangling());
+    watch_main_thread();
     Ok(())
+}
+
+/// Does nothing on any other thread.
+fn watch_main_thread() {
+    static KEY: LazyLock<ExitKey> = LazyLock::new(|| ExitKey::new(main_thread_ended));
+    if rustix::thread::gettid() == rustix::process::getpid() {
+        KEY.arm(NonNull::dangling());
+    }
+}
+
+unsafe extern "C" fn main_thread_ended(_: *mut c_void) {
+    // A start needs the files in `/proc/self`, which are the main thread's.
+    if dormancy::is_dormant() && !is_only_thread() {
+        crate::job::become_worker();
+    }
+    dormancy::await_start();
+    if Mode::get() != Mode::Far || HAS_MAIN_THREAD_LEFT.swap(true, SeqCst) {
+        return;
+    }
+    Thread::current().inside(|| {
+        std::thread::spawn(|| {
+            while !have_all_ended() {
+                std::thread::sleep(LAST_THREAD_POLL);
+            }
+            // The program's exit handlers are about to run.
+            Thread::current().leave_heap(false);
+            std::process::exit(0);
+        });
+    });
 }

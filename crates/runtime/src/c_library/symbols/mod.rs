@@ -8,7 +8,7 @@
 
 mod hash_table;
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -103,7 +103,25 @@ pub(crate) fn next(name: &CStr) -> usize {
 /// The first definition, which is the one that the program calls.
 pub(crate) fn first(name: &CStr) -> usize {
     // SAFETY: the name is a C string.
-    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr()
+    unsafe { __real_dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }.addr()
+}
+
+unsafe extern "C" {
+    fn __real_dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
+}
+
+std::arch::global_asm!(".globl __wrap_dlsym", ".hidden __wrap_dlsym", "__wrap_dlsym: jmp {}", sym dlsym_without_lock);
+
+/// This library's other calls of `dlsym` come here, by the linker's `--wrap`. Rust's standard library seeks a function of glibc's when it
+/// starts its first thread. In a step that may be while another thread has the dynamic linker's lock, and waits for the start.
+unsafe extern "C" fn dlsym_without_lock(handle: *mut c_void, name: *const c_char) -> *mut c_void {
+    // SAFETY: the caller's contract is passed on.
+    unsafe {
+        if handle != libc::RTLD_DEFAULT {
+            return __real_dlsym(handle, name);
+        }
+        ptr::with_exposed_provenance_mut(Library::glibc().function(CStr::from_ptr(name)).unwrap_or(0))
+    }
 }
 
 /// The C library's own definition, whatever other libraries define. 0 if it has none.

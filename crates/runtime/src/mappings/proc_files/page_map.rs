@@ -11,7 +11,7 @@ use super::{Transfer, is_own_folder, path_in_proc, unreadable};
 use crate::c_library::limits::has_far_addresses;
 use crate::mappings::far::{cache, read, refuse};
 use crate::state::backing::is_far;
-use crate::state::mode::is_own;
+use crate::state::mode::{HEAP, is_own};
 
 const ENTRY_BYTES: usize = size_of::<u64>();
 const SWAPPED: u64 = 1 << 62;
@@ -25,8 +25,12 @@ pub(super) fn address_at(offset: usize) -> usize {
 fn may_hold_bytes(address: usize) -> bool {
     match is_own(address) {
         true => cache().home(address) != Home::Zero && !cache().forks.is_wholly_inherited(),
-        false => crate::fork::is_served() || !cache().forks.is_wholly_inherited(),
+        false => may_lack_pages(),
     }
+}
+
+fn may_lack_pages() -> bool {
+    crate::fork::is_served() || HEAP.get().is_some() && !cache().forks.is_wholly_inherited()
 }
 
 /// One of the program's descriptors for the `pagemap` of a process that may have far memory.
@@ -87,7 +91,7 @@ pub(super) fn scan(call: &Call) -> Verdict {
         unsafe { bypass(call) }
     };
     let is_of_far_memory = |[_, _, start, end]: [usize; 4]| start < FAR_RANGE.end && end > FAR_RANGE.start;
-    let is_whole = page_map.is_own && cache().forks.is_wholly_inherited() && !crate::fork::is_served();
+    let is_whole = page_map.is_own && !may_lack_pages();
     if is_whole || !read(call.arguments[2]).is_ok_and(is_of_far_memory) {
         return Verdict::Return(result);
     }

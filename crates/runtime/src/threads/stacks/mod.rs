@@ -62,16 +62,9 @@ pub(crate) fn restore_default_size() {
 extern "C" fn farside_load_3() {
     IS_TUNED.store(true, Relaxed);
     let errno = crate::c_library::glibc::errno();
-    crate::c_library::usual_addresses::explain_to_tuned_code();
-    if crate::job::descriptors::ARE_SCARCE.swap(false, Relaxed) {
-        crate::state::thread::Thread::current().inside(|| {
-            crate::c_library::glibc::say(
-                "this step runs as if untuned, as its hard limit on open files is low. Use `ulimit -Sn`",
-            );
-        });
-    }
     // Look-ahead cannot read the C library's blocks, which a small child gets.
     crate::job::is_for_far_memory(usize::MAX);
+    crate::c_library::usual_addresses::explain_to_tuned_code();
     if let Some(top) = top_of_main_stack() {
         // The room ends where the extension begins. That is as large as the limit, and grows with it if the program raises it.
         let start = match EXTENSION.get_or_init(extend_main_stack) {

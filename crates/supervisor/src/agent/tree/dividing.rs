@@ -63,9 +63,14 @@ impl Tree {
             || self.programs.values().any(|it| it.first_members.is_none() && it.slot.share_bytes.load(SeqCst) == 0)
     }
 
+    /// Whether a step has begun so lately that it may not have been measured.
+    pub(super) fn has_new_steps(&self) -> bool {
+        self.last_step_began.is_some_and(|began| began.elapsed() < BUSY_TIME)
+    }
+
     /// Sets the shares, and says whether the children that wait to start may do so.
     pub(super) fn divide_budget(&mut self) -> bool {
-        let has_starts = self.settings.has_far_children && !self.joiners.is_empty();
+        let has_starts = self.settings.has_far_children && (!self.joiners.is_empty() || self.has_new_steps());
         let spare_bytes = if has_starts { START_BYTES } else { 0 };
         if self.settings.has_far_children && self.is_room_awaited() {
             self.set_shares(spare_bytes, false);

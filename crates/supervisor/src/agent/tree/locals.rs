@@ -1,4 +1,4 @@
-//! The job's processes that have no process slot: static programs and the like. They are measured from outside, and count against its budget.
+//! The job's processes that have no process slot: small children, static programs and the like. They are measured from outside, and count against its budget.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
@@ -43,6 +43,8 @@ pub struct Locals {
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
     /// The marks of the job's own reruns, if steps of it have started any.
     reruns: Mutex<Vec<Mark>>,
+    /// Those that have begun without a process slot. They count even once their parents have gone.
+    steps: Mutex<BTreeSet<u32>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     checkpoint: Checkpoint,
@@ -60,6 +62,7 @@ impl Locals {
             mark,
             seceded: Mutex::new(seceded.collect()),
             reruns,
+            steps: Mutex::default(),
             bytes,
             further_bytes,
             checkpoint,
@@ -87,6 +90,20 @@ impl Locals {
     /// Whether a process belongs to such a job.
     pub(super) fn is_in_rerun(&self, pid: u32) -> bool {
         self.reruns.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|mark| mark.is_on(pid))
+    }
+
+    /// Notes a step that has just begun.
+    pub(super) fn add_step(&self, pid: u32) {
+        self.steps.lock().unwrap_or_else(PoisonError::into_inner).insert(pid);
+    }
+
+    /// Those steps that still run, and have not become jobs of their own.
+    fn living_steps(&self) -> BTreeSet<u32> {
+        let steps = || self.steps.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut taken = std::mem::take(&mut *steps());
+        taken.retain(|&pid| self.mark.is_on(pid) && is_alive(pid));
+        steps().extend(&taken);
+        taken
     }
 
     /// What they had at the last look.
@@ -229,8 +246,8 @@ impl Locals {
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
-                let (start, pids) =
-                    (Instant::now(), if job_state.has_spawned() { self.find([], false) } else { Vec::new() });
+                let (start, steps) = (Instant::now(), self.living_steps());
+                let pids = if job_state.has_spawned() { self.find(steps, false) } else { Vec::new() };
                 let size = |pid| {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))

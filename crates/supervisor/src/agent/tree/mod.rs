@@ -69,8 +69,9 @@ impl Program {
     }
 }
 
-/// A child that has asked to join the job, and waits for room.
+/// A child that has asked to begin, or to join the job, and waits for room.
 struct Joiner {
+    wish: Wish,
     pid: u32,
     process: Arc<OwnedFd>,
     link: Link,
@@ -95,6 +96,7 @@ pub struct Tree {
     port: Option<TcpListener>,
     callers: Vec<UnixStream>,
     joiners: Vec<Joiner>,
+    last_step_began: Option<Instant>,
     /// By process slot.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
@@ -140,6 +142,7 @@ impl Tree {
             port,
             callers,
             joiners: Vec::new(),
+            last_step_began: None,
             programs,
             heaps,
             room_wait: None,
@@ -270,7 +273,7 @@ impl Tree {
         events.extend(self.door.iter().map(|door| PollFd::new(&door.listener, PollFlags::IN)));
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
-        let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && self.locals.bytes() == 0;
+        let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && self.locals.bytes() == 0 && !self.has_new_steps();
         let period = if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD };
         await_any(&mut events, Some(if self.is_room_awaited() { WAITING_PERIOD } else { period }));
 
@@ -296,7 +299,7 @@ impl Tree {
         let has_spoken = |it: &mut UnixStream| await_any(&mut [PollFd::new(it, PollFlags::IN)], Some(Duration::ZERO));
         let invited: Vec<_> = self.callers.extract_if(.., has_spoken).filter_map(|caller| door.hear(caller)).collect();
         for (pid, link, wish) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
-            if wish != Wish::Join {
+            if !matches!(wish, Wish::Join | Wish::Begin) {
                 self.sync_for(pid, link, wish);
                 continue;
             }
@@ -304,19 +307,32 @@ impl Tree {
                 self.retire(slot);
             }
             if let Ok(process) = handle_of(pid) {
-                self.joiners.push(Joiner { pid, process: Arc::new(process), link });
+                self.joiners.push(Joiner { wish, pid, process: Arc::new(process), link });
             }
         }
     }
 
     fn admit_joiners(&mut self) {
-        for Joiner { pid, process, link } in std::mem::take(&mut self.joiners) {
+        for Joiner { wish, pid, process, link } in std::mem::take(&mut self.joiners) {
+            if wish == Wish::Begin {
+                self.welcome_step(pid, &link);
+                continue;
+            }
             let free = (FIRST_SLOT + 1..self.job_state.slots.len()).find(|slot| !self.programs.contains_key(slot));
             // Half of the numbers are left for the first process, which cannot be local.
             if let Some(slot) = free.filter(|_| self.heaps < JobId::HEAPS / 2) {
                 self.welcome(slot, pid, process, link);
             }
         }
+    }
+
+    /// A step has no process slot until it needs far memory, so it is measured from outside.
+    fn welcome_step(&mut self, pid: u32, link: &Link) {
+        let Some(door) = &self.door else { return };
+        // If this fails, the process is about to end.
+        let _ = farside_launch::send_welcome(link, &door.invitation, self.port.as_ref(), &self.job_state_file);
+        self.locals.add_step(pid);
+        self.last_step_began = Some(Instant::now());
     }
 
     fn sync_for(&mut self, pid: u32, link: Link, wish: Wish) {
