@@ -1,7 +1,8 @@
 //! Searching machine code for system calls.
 
 use farside_abi::PAGE_BYTES;
-use iced_x86::{Decoder, DecoderOptions, Mnemonic};
+use yaxpeax_arch::LengthedInstruction;
+use yaxpeax_x86::long_mode::{InstDecoder, Opcode, Operand, RegSpec};
 
 pub(crate) const MOVE_TO_EAX: u8 = 0xb8;
 pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -13,15 +14,19 @@ pub fn has_call_returning_to(code: &[u8], offset: usize) -> bool {
 
 /// How many bytes the instructions take that cover the first `least_bytes` of a function. `None` unless they would do the same elsewhere.
 pub fn movable_start(code: &[u8], least_bytes: usize) -> Option<usize> {
-    use Mnemonic::{Endbr64, Lea, Mov, Push, Sub, Xor};
-    let mut decoder = Decoder::new(64, code, DecoderOptions::NONE);
-    while decoder.position() < least_bytes {
-        let next = decoder.decode();
-        if next.is_ip_rel_memory_operand() || !matches!(next.mnemonic(), Endbr64 | Lea | Mov | Push | Sub | Xor) {
+    use Opcode::{ENDBR64, LEA, MOV, PUSH, SUB, XOR};
+    let is_relative =
+        |operand| matches!(operand, Operand::MemDeref { base } | Operand::Disp { base, .. } if base == RegSpec::RIP);
+    let mut bytes = 0;
+    while bytes < least_bytes {
+        let next = InstDecoder::default().decode_slice(&code[bytes..]).ok()?;
+        let mut operands = (0..next.operand_count()).map(|index| next.operand(index));
+        if !matches!(next.opcode(), ENDBR64 | LEA | MOV | PUSH | SUB | XOR) || operands.any(is_relative) {
             return None;
         }
+        bytes += usize::try_from(next.len().to_const()).ok()?;
     }
-    Some(decoder.position())
+    Some(bytes)
 }
 
 #[cfg(test)]

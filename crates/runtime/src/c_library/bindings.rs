@@ -13,9 +13,7 @@ const ALIASES: [(&CStr, &CStr); 2] = [(c"close", c"__close"), (c"dup2", c"__dup2
 /// Makes this library's calls of the C library's functions go there, whoever else defines them.
 pub(crate) fn keep_imports_in_glibc() {
     let (glibc, ours) = (Library::glibc(), Library::ours());
-    for (place, name, address) in
-        ours.bindings().filter(|&(.., address)| !glibc.contains(address) && !ours.contains(address))
-    {
+    for (place, name, address) in ours.bindings(|address| !glibc.contains(address) && !ours.contains(address)) {
         if let Some(original) = glibc.function(name).filter(|&original| original != address) {
             ours.overwrite(place, original);
         }
@@ -59,7 +57,8 @@ pub(crate) fn rebind_from_glibc(replacements: &[(&CStr, usize)]) {
 fn rebind(changes: &[(&CStr, usize, usize)]) {
     Library::visit_all(&mut |library| {
         if !library.contains((rebind as *const ()).addr()) {
-            for (place, bound, address) in library.bindings() {
+            for (place, bound, address) in library.bindings(|address| changes.iter().any(|&(_, old, _)| old == address))
+            {
                 let change = changes.iter().find(|&&(name, old, _)| address == old && bound == name);
                 change.inspect(|&&(.., new)| _ = library.overwrite(place, new));
             }

@@ -11,6 +11,7 @@ mod hash_table;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
 use std::ptr;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
@@ -85,14 +86,21 @@ fn lookups() -> &'static [Lookup] {
 /// A `dlsym` that fails allocates its message. That would wake the program's allocator, which may well call the very function that
 /// is being looked up. So it is asked only for what is there.
 pub(crate) fn next(name: &CStr) -> usize {
-    let (mut is_later, mut is_there) = (false, false);
+    let (glibc, ours) = (Library::glibc(), Library::ours());
+    let (mut is_later, mut definer) = (false, None);
     Library::visit_all(&mut |library| {
-        is_there |= is_later && library.defines(name);
-        is_later |= library.contains((next as *const ()).addr());
+        if is_later && definer.is_none() && library.defines(name) {
+            definer = Some(library.base);
+        }
+        is_later |= library.base == ours.base;
     });
+    // Each step looks up hundreds of names, and nearly all are found so.
+    if let Some(function) = definer.filter(|&base| base == glibc.base).and_then(|_| glibc.function(name)) {
+        return function;
+    }
     // SAFETY: the name is a C string. It can fail only if we were loaded by `dlopen`, and the second call then takes the error back.
     unsafe {
-        match is_there.then(|| libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr()) {
+        match definer.map(|_| libc::dlsym(libc::RTLD_NEXT, name.as_ptr()).addr()) {
             None => in_glibc(name),
             Some(0) => (libc::dlerror(), in_glibc(name)).1,
             Some(address) => address,
@@ -165,8 +173,7 @@ pub(crate) fn redirect(replacements: &[(&CStr, usize)]) -> Result<(), String> {
         }
     }
     changes.extend(replacements);
-    let (table, protection) =
-        glibc.segment_around(glibc.table(DT_SYMTAB)).ok_or("the C library has no table of symbols")?;
+    let (table, protection) = glibc.segment_around(glibc.symbols).ok_or("the C library has no table of symbols")?;
     let protect = |protection: c_int| {
         let start = table.start - table.start % PAGE_BYTES;
         let call = Call::new(libc::SYS_mprotect, &[start, table.end - start, protection.cast_unsigned() as usize]);
@@ -214,6 +221,7 @@ const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const DT_VERSYM: usize = 0x6fff_fff0;
+const DT_RELACOUNT: usize = 0x6fff_fff9;
 const DT_VERDEF: usize = 0x6fff_fffc;
 const DT_VERNEED: usize = 0x6fff_fffe;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
@@ -225,17 +233,39 @@ const IS_OLD: u16 = 0x8000;
 pub(crate) struct Library {
     base: usize,
     headers: &'static [Elf64_Phdr],
+    /// Where its symbols and their names lie, or 0.
+    symbols: usize,
+    strings: usize,
+    /// Of the kind that the dynamic linker prefers. A library without one defines nothing.
+    hash_table: Option<HashTable>,
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
 impl Library {
+    fn new(base: usize, headers: &'static [Elf64_Phdr]) -> Self {
+        let mut library = Self { base, headers, symbols: 0, strings: 0, hash_table: None };
+        for [tag, value] in library.dynamic_entries() {
+            let address = library.relocated(value);
+            // SAFETY: the dynamic section says that a table of that style lies there, and the library is never unloaded.
+            let hash_table = |style| Some(unsafe { HashTable::at(address, style) });
+            match tag {
+                DT_SYMTAB => library.symbols = address,
+                DT_STRTAB => library.strings = address,
+                DT_GNU_HASH => library.hash_table = hash_table(Style::Gnu),
+                DT_HASH => library.hash_table = library.hash_table.or(hash_table(Style::SystemV)),
+                _ => {}
+            }
+        }
+        library
+    }
+
     /// In the order in which they were loaded. None is unloaded meanwhile.
     pub(crate) fn visit_all(mut visit: &mut dyn FnMut(Self)) {
         unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
             // SAFETY: `dl_iterate_phdr` describes a loaded library, which has that many headers, and passes the visitor on.
             unsafe {
                 let headers = std::slice::from_raw_parts((*info).dlpi_phdr, (*info).dlpi_phnum.into());
-                (*visit.cast::<&mut dyn FnMut(Library)>())(Library { base: (*info).dlpi_addr as usize, headers });
+                (*visit.cast::<&mut dyn FnMut(Library)>())(Library::new((*info).dlpi_addr as usize, headers));
             }
             0
         }
@@ -244,13 +274,14 @@ impl Library {
     }
 
     pub(crate) fn around(address: usize) -> Self {
-        let mut found = Self { base: 0, headers: &[] };
+        let mut found = Self::new(0, &[]);
         Self::visit_all(&mut |library| found = if library.contains(address) { library } else { found });
         found
     }
 
     pub(crate) fn ours() -> Self {
-        Self::around((Self::ours as *const ()).addr())
+        static OURS: OnceLock<Library> = OnceLock::new();
+        *OURS.get_or_init(|| Self::around((Self::ours as *const ()).addr()))
     }
 
     pub(crate) fn precedes(self, other: Self) -> bool {
@@ -262,8 +293,9 @@ impl Library {
     }
 
     pub(crate) fn glibc() -> Self {
+        static GLIBC: OnceLock<Library> = OnceLock::new();
         // SAFETY: it only returns a constant of the C library's.
-        Self::around(unsafe { libc::gnu_get_libc_version() }.addr())
+        *GLIBC.get_or_init(|| Self::around(unsafe { libc::gnu_get_libc_version() }.addr()))
     }
 
     pub(crate) fn executable() -> Self {
@@ -300,27 +332,35 @@ impl Library {
         start..start + header.p_memsz as usize
     }
 
-    fn table(self, tag: usize) -> usize {
-        self.find_table(tag).expect("the library has a table of symbols")
-    }
-
     /// The address that its dynamic section gives for `tag`.
     fn find_table(self, tag: usize) -> Option<usize> {
-        // The dynamic linker has added the base, unless the section is read-only.
-        self.dynamic_entry(tag).map(|address| if address < self.base { self.base + address } else { address })
+        self.dynamic_entry(tag).map(|address| self.relocated(address))
+    }
+
+    /// The dynamic linker has added the base to the addresses in that section, unless it is read-only.
+    fn relocated(self, address: usize) -> usize {
+        if address < self.base { self.base + address } else { address }
     }
 
     fn dynamic_entry(self, tag: usize) -> Option<usize> {
-        let dynamic = self.headers.iter().filter(|header| header.p_type == libc::PT_DYNAMIC);
-        let entries = dynamic.flat_map(|header| self.range_of(header).step_by(size_of::<[usize; 2]>()));
-        // SAFETY: the section is loaded, and is made of such pairs.
-        let entries = entries.map(|entry| unsafe { ptr::with_exposed_provenance::<[usize; 2]>(entry).read() });
-        entries.take_while(|entry| entry[0] != 0).find(|entry| entry[0] == tag).map(|[_, value]| value)
+        self.dynamic_entries().find(|entry| entry[0] == tag).map(|[_, value]| value)
     }
 
-    /// Each word that the dynamic linker fills with a symbol's address: where it lies, the symbol's name, and what it holds.
-    pub(crate) fn bindings(self) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
-        self.references().map(move |(place, symbol, address)| (place, self.name_of(symbol), address))
+    fn dynamic_entries(self) -> impl Iterator<Item = [usize; 2]> {
+        let dynamic = self.headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC);
+        let entries = dynamic.map_or(0..0, |header| self.range_of(header)).step_by(size_of::<[usize; 2]>());
+        // SAFETY: the section is loaded, and is made of such pairs.
+        let entries = entries.map(|entry| unsafe { ptr::with_exposed_provenance::<[usize; 2]>(entry).read() });
+        entries.take_while(|entry| entry[0] != 0)
+    }
+
+    /// Each word that the dynamic linker has filled with a symbol's address that `is_wanted`: where it lies, the symbol's name, and that address.
+    pub(crate) fn bindings(
+        self,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
+        let wanted = self.references().filter(move |&(.., address)| is_wanted(address));
+        wanted.map(move |(place, symbol, address)| (place, self.name_of(symbol), address))
     }
 
     /// Where each of those words for `name` lies, the version that it asks for, and what it holds.
@@ -332,15 +372,19 @@ impl Library {
     fn references(self) -> impl Iterator<Item = (usize, *mut Elf64_Sym, usize)> {
         /// `R_X86_64_64`, `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
         const KINDS: [u32; 3] = [1, 6, 7];
-        let tables = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter();
-        let tables = tables.filter_map(move |(start, bytes)| self.find_table(start).zip(self.dynamic_entry(bytes)));
-        let entries = tables.flat_map(|(start, bytes)| (start..start + bytes).step_by(size_of::<[usize; 3]>()));
+        const ENTRY_BYTES: usize = size_of::<[usize; 3]>();
+        let table = |start, bytes| {
+            self.find_table(start).zip(self.dynamic_entry(bytes)).map_or(0..0, |(start, bytes)| start..start + bytes)
+        };
+        // These come first, and name no symbol.
+        let relative = self.dynamic_entry(DT_RELACOUNT).unwrap_or(0);
+        let entries = table(DT_RELA, DT_RELASZ).step_by(ENTRY_BYTES).skip(relative);
+        let entries = entries.chain(table(DT_JMPREL, DT_PLTRELSZ).step_by(ENTRY_BYTES));
         // SAFETY: the tables are loaded, and each entry names a word of this library and one of its symbols.
         entries.filter_map(move |entry| unsafe {
             let [offset, info] = ptr::with_exposed_provenance::<[usize; 2]>(entry).read();
             KINDS.contains(&(info as u32)).then(|| {
-                let (symbol, place) =
-                    (ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.table(DT_SYMTAB)), self.base + offset);
+                let (symbol, place) = (ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.symbols), self.base + offset);
                 (place, symbol.add(info >> 32), ptr::with_exposed_provenance::<usize>(place).read_unaligned())
             })
         })
@@ -393,7 +437,7 @@ impl Library {
     }
 
     fn version_of(self, symbol: *mut Elf64_Sym) -> u16 {
-        let index = (symbol.addr() - self.table(DT_SYMTAB)) / size_of::<Elf64_Sym>();
+        let index = (symbol.addr() - self.symbols) / size_of::<Elf64_Sym>();
         // SAFETY: there is a version for each symbol.
         let read = |versions| unsafe { ptr::with_exposed_provenance::<u16>(versions).add(index).read() };
         self.find_table(DT_VERSYM).map_or(NO_VERSION, read)
@@ -417,7 +461,7 @@ impl Library {
             .map(|at| at + word(at + 12))
             .or_else(|| Some(needed.find(|at| word(at + 4) >> 16 == index)? + 8))?;
         // SAFETY: the field holds the place of one of its strings.
-        Some(unsafe { CStr::from_ptr(ptr::with_exposed_provenance(self.table(DT_STRTAB) + word(field))) })
+        Some(unsafe { CStr::from_ptr(ptr::with_exposed_provenance(self.strings + word(field))) })
     }
 
     /// The code of the newest version of its function of this name.
@@ -437,19 +481,11 @@ impl Library {
         }
     }
 
-    /// The hash table of its symbols, of the kind that the dynamic linker prefers. A library without one defines nothing.
-    fn hash_table(self) -> Option<HashTable> {
-        let gnu = self.find_table(DT_GNU_HASH).map(|address| (Style::Gnu, address));
-        let (style, address) = gnu.or_else(|| Some((Style::SystemV, self.find_table(DT_HASH)?)))?;
-        // SAFETY: the dynamic section says that a table of that style lies there, and the library is never unloaded.
-        Some(unsafe { HashTable::at(address, style) })
-    }
-
     /// The symbol at `index` of its table, if the dynamic linker would bind others to it.
     fn definition_at(self, index: usize) -> Option<*mut Elf64_Sym> {
         const SHN_UNDEF: u16 = 0;
         const STB_LOCAL: u8 = 0;
-        let symbol = ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.table(DT_SYMTAB)).wrapping_add(index);
+        let symbol = ptr::with_exposed_provenance_mut::<Elf64_Sym>(self.symbols).wrapping_add(index);
         // SAFETY: the index comes from its hash table.
         let Elf64_Sym { st_info, st_shndx, st_value, .. } = unsafe { symbol.read() };
         // A System V table has the library's imports too. One with a value is the address by which an executable knows a function.
@@ -458,20 +494,20 @@ impl Library {
     }
 
     pub(crate) fn exports(self) -> impl Iterator<Item = (&'static CStr, usize)> {
-        let indices = self.hash_table().into_iter().flat_map(HashTable::all);
+        let indices = self.hash_table.into_iter().flat_map(HashTable::all);
         let symbols = indices.filter_map(move |index| self.definition_at(index));
         symbols.map(move |symbol| (self.name_of(symbol), self.address_of(symbol)))
     }
 
     /// Its definitions of `name`. There is one for each version.
     fn definitions(self, name: &CStr) -> impl Iterator<Item = *mut Elf64_Sym> {
-        let indices = self.hash_table().into_iter().flat_map(move |table| table.candidates(name));
+        let indices = self.hash_table.into_iter().flat_map(move |table| table.candidates(name));
         indices.filter_map(move |index| self.definition_at(index)).filter(move |&symbol| self.name_of(symbol) == name)
     }
 
     fn name_of(self, symbol: *mut Elf64_Sym) -> &'static CStr {
         // SAFETY: it is one of this library's symbols.
-        unsafe { CStr::from_ptr(ptr::with_exposed_provenance(self.table(DT_STRTAB) + (*symbol).st_name as usize)) }
+        unsafe { CStr::from_ptr(ptr::with_exposed_provenance(self.strings + (*symbol).st_name as usize)) }
     }
 
     fn address_of(self, symbol: *mut Elf64_Sym) -> usize {
