@@ -3,6 +3,7 @@
 mod addresses;
 mod confined;
 mod descriptors;
+mod dormant_steps;
 mod forks;
 mod gate;
 mod orphans;
