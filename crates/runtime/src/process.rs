@@ -20,7 +20,7 @@ use crate::spawning::children;
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::state::{local_heap, placeholders};
-use crate::system_calls::{sandboxes, small_children, syscalls};
+use crate::system_calls::{folders, sandboxes, small_children, syscalls, transfers};
 use crate::threads::{halting, ids, pthread};
 
 unsafe extern "C" {
@@ -69,8 +69,9 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
         None => {}
     }
     if Mode::get() != Mode::Plain {
-        bindings::rebind_from_glibc(&crate::system_calls::transfers::replacements());
-        symbols::redirect(&[allocators::replacements(), crate::system_calls::transfers::replacements()].concat())?;
+        let on_files = [transfers::replacements(), folders::replacements()].concat();
+        bindings::rebind_from_glibc(&on_files);
+        symbols::redirect(&[allocators::replacements(), on_files].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
     } else if farside_profiler::start() {
         fork::watch_while_profiling()?;
@@ -148,6 +149,7 @@ fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result
     usual_addresses::prepare()?;
     pthread::prepare();
     syscalls::prepare(leave);
+    folders::prepare();
     Ok(())
 }
 
@@ -251,6 +253,7 @@ fn start_heap(
     let tidy = || {
         crate::job::wires::sweep();
         crate::threads::given_stacks::sweep();
+        crate::c_library::own_threads::sweep();
         local_heap::trim();
         if let Some(status) = pthread::status_after_bare_exits() {
             leave(status);

@@ -15,7 +15,9 @@ const POLL_PERIOD: Duration = Duration::from_micros(500);
 
 /// The ids of those that are running their routine.
 static IDS: PerProcess<Mutex<Vec<usize>>> = PerProcess::empty();
-/// How many they are, for callers that may take no lock.
+/// The ids of those that have finished it, and that the kernel may still list.
+static FINISHED: PerProcess<Mutex<Vec<usize>>> = PerProcess::empty();
+/// How many are running their routine, for callers that may take no lock.
 static COUNT: PerProcess<AtomicUsize> = PerProcess::empty();
 /// How many more are being started.
 static EXPECTED: PerProcess<AtomicUsize> = PerProcess::empty();
@@ -38,7 +40,7 @@ pub(crate) struct Expected(());
 impl Expected {
     pub(crate) fn new() -> Self {
         // The first use of each allocates.
-        let _ = (&*IDS, &*COUNT, EXPECTED.fetch_add(1, SeqCst));
+        let _ = (&*IDS, &*FINISHED, &*COUNT, EXPECTED.fetch_add(1, SeqCst));
         Self(())
     }
 
@@ -50,6 +52,7 @@ impl Expected {
         drop(self);
         let (result, mut ids) = (routine(), IDS.lock());
         ids.retain(|&id| id != own_id());
+        FINISHED.lock().push(own_id());
         COUNT.fetch_sub(1, SeqCst);
         result
     }
@@ -72,13 +75,43 @@ pub(crate) fn await_starts() {
     }
 }
 
+/// Sends one of this process's threads a signal for which it has a handler, or only looks for it with 0.
+fn send(id: usize, signal: i32) -> Result<usize, i32> {
+    // SAFETY: it takes no pointer.
+    unsafe { bypass(&Call::new(libc::SYS_tgkill, &[std::process::id() as usize, id, signal.cast_unsigned() as usize])) }
+}
+
+/// Forgets the threads that have gone, whose ids the program's may get.
+pub(crate) fn sweep() {
+    FINISHED.lock().retain(|&id| send(id, 0).is_ok());
+}
+
+/// Whether a thread that the kernel has just listed is the runtime's. One that has gone since counts too.
+pub(crate) fn is_or_was_own(id: usize) -> bool {
+    await_starts();
+    let ids = IDS.lock();
+    ids.contains(&id) || FINISHED.lock().contains(&id) || send(id, 0) == Err(libc::ESRCH)
+}
+
+/// Calls `look` until the kernel has had the same threads of ours before and after. Returns the last result, and their ids.
+pub(crate) fn while_unchanged<T>(look: impl Fn() -> T) -> (T, Vec<usize>) {
+    let in_kernel = || {
+        await_starts();
+        sweep();
+        let ids = IDS.lock();
+        [&ids[..], &FINISHED.lock()[..]].concat()
+    };
+    loop {
+        let (before, result) = (in_kernel(), look());
+        if in_kernel() == before {
+            return (result, before);
+        }
+    }
+}
+
 /// Ends all but the caller, each where it waits, and returns how many they were. What they hold stays held, as after a fork.
 /// `None` if no signal can be sent. The handler of `signal` must call [`end_if_told`].
 pub(crate) fn end_others(signal: i32) -> Option<usize> {
-    // SAFETY: the thread has a handler for the signal, and 0 is not sent.
-    let send = |id: usize, signal: i32| unsafe {
-        bypass(&Call::new(libc::SYS_tgkill, &[std::process::id() as usize, id, signal.cast_unsigned() as usize]))
-    };
     let ids = IDS.lock();
     let mut others: Vec<_> = ids.iter().copied().filter(|&id| id != own_id()).collect();
     let ended = others.len();

@@ -124,7 +124,8 @@ fn keeps_local(entry: &CStr) -> bool {
 /// Whether the limits leave room for far memory's addresses.
 pub(crate) fn has_addresses() -> bool {
     let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= FAR_RANGE.len() as u64);
-    is_ample(Resource::As) && is_ample(Resource::Data)
+    // A dormant process's reservation does not count as data, so its soft limit on that is raised only when a runtime starts.
+    is_ample(Resource::As) && (is_ample(Resource::Data) || dormancy::is_dormant() && limits::allow_a_start())
 }
 
 /// The result lasts until this thread's next call.

@@ -1,5 +1,6 @@
 //! The program's system calls, whether they come through the C library or through the gate.
 
+pub(crate) mod folders;
 pub(crate) mod mmap;
 pub(crate) mod namespaces;
 mod overcommit;

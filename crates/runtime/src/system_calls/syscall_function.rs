@@ -9,7 +9,7 @@ use crate::c_library::caller::Caller;
 use crate::c_library::limits::ExecNotice;
 use crate::system_calls::mmap::{mmap_for, mremap_for};
 use crate::system_calls::syscalls::{make, returned};
-use crate::system_calls::{references, transfers};
+use crate::system_calls::{folders, references, transfers};
 use crate::threads::ids::note_new_user;
 
 /// All of x86-64's calls have lower numbers.
@@ -18,11 +18,12 @@ const CALL_NUMBERS: usize = 512;
 const TRANSFERS_AT_THE_POSITION: u32 =
     1 << libc::SYS_read | 1 << libc::SYS_write | 1 << libc::SYS_readv | 1 << libc::SYS_writev;
 
-/// For each call's number, whether the gate has a rule for it.
+/// For each call's number, whether the gate has a rule for it, or it may show the runtime's threads.
 static IS_GATED: [bool; CALL_NUMBERS] = {
     let (mut table, mut index, mut number) = ([false; CALL_NUMBERS], 0, 0);
     while index < CALL_NUMBERS {
-        table[index] = is_gated(number);
+        table[index] =
+            is_gated(number) || folders::is_served(number) || matches!(number, libc::SYS_read | libc::SYS_readv);
         (index, number) = (index + 1, number + 1);
     }
     table
@@ -123,6 +124,9 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         // The runtime itself needs the kernel's `pagemap`.
         if caller.is_runtime() {
             return returned(make(&call, caller));
+        }
+        if let Some(result) = folders::serve(&call) {
+            return result;
         }
         let is_exec = matches!(number, libc::SYS_execve | libc::SYS_execveat);
         if is_exec && !crate::spawning::children::announce_local_program() {

@@ -13,7 +13,7 @@ use libc::FILE;
 
 use crate::c_library::glibc::{errno, next, read_memory, set_errno};
 use crate::c_library::symbols::look_up;
-use crate::mappings::proc_files::{self, Buffers, POSITION, folder_of, is_far_offset, is_own_file};
+use crate::mappings::proc_files::{self, Buffers, POSITION, folder_of, is_far_offset, is_own_file, thread_counts};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::system_calls::syscalls::returned;
@@ -47,6 +47,7 @@ macro_rules! stand_ins {
         }
     };
 }
+pub(super) use stand_ins;
 
 stand_ins! {
     read c"read": (file, to, bytes) => transfer(Intent::Read, file, Buffers::One(to, bytes), POSITION);
@@ -132,6 +133,7 @@ unsafe fn reopened(result: c_long, path: usize, stream: usize) -> c_long {
 unsafe fn guard_page_map(descriptor: c_int, base: c_int, path: *const c_char) -> bool {
     // SAFETY: passed on to the caller.
     let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+    thread_counts::note_opened(descriptor, path);
     let substitute = |descriptor| {
         let is_guarded = proc_files::guard(descriptor, base, Path::new(OsStr::from_bytes(path)));
         // Another process may get far memory later.
@@ -204,7 +206,8 @@ fn first_byte(address: usize) -> u8 {
 
 #[inline]
 fn transfer(intent: Intent, file: usize, buffers: Buffers, at: usize) -> Option<c_long> {
-    if !HAS_SOUGHT.load(Relaxed) && !is_far_offset(at) {
+    let is_suspect = intent == Intent::Read && thread_counts::is_suspect(descriptor_in(file));
+    if !HAS_SOUGHT.load(Relaxed) && !is_far_offset(at) && !is_suspect {
         return None;
     }
     in_job(file, move |descriptor| proc_files::transfer(intent, descriptor, buffers, at))
@@ -266,13 +269,13 @@ unsafe fn serve_stream(stream: *mut FILE, mode: *const c_char, path: Option<*con
             return std::ptr::null_mut();
         }
         let path = path.map(|path| CStr::from_ptr(path).to_bytes());
-        let is_page_map = path.is_none_or(proc_files::may_name_page_map)
+        let is_served = (path.is_none_or(proc_files::may_name_page_map) || thread_counts::is_suspect(descriptor))
             && Thread::current().inside(|| proc_files::is_served(descriptor, 0));
         let is_open_on = |name: &str| {
             path.is_none_or(|path| path.ends_with(name.as_bytes()))
                 && Thread::current().inside(|| folder_of(descriptor, name).is_some())
         };
-        if !is_page_map && !is_open_on("mem") && !is_open_on("clear_refs") {
+        if !is_served && !is_open_on("mem") && !is_open_on("clear_refs") {
             return stream;
         }
         let callbacks = Callbacks([on_read as _, on_write as _, on_seek as _, libc::fclose as _]);

@@ -1,6 +1,6 @@
 //! A step has no thread of ours until it needs far memory, and gets that whatever it has done by then.
 
-use farside_e2e::{Cluster, Program, Run, command, is_root, scratch, skip};
+use farside_e2e::{Cluster, Program, Run, command, scratch, skip};
 
 const FAR: &str = "1 far\n";
 
@@ -29,7 +29,8 @@ fn a_small_step_takes_one_process_id() {
     if command("unshare").args(["-pf", "--mount-proc", "true"]).finish().status != 0 {
         return skip("there are no namespaces of processes");
     }
-    let script = "first=$(sh -c 'echo $$'); for _ in $(seq 100); do /bin/true; done; echo $(($(sh -c 'echo $$') - first))";
+    let script =
+        "first=$(sh -c 'echo $$'); for _ in $(seq 100); do /bin/true; done; echo $(($(sh -c 'echo $$') - first))";
     let cluster = Cluster::start(3, "64MiB");
     let mut job = cluster.command("unshare");
     job.args(["-pf", "--kill-child", "--mount-proc", "farside", "run", "--local-memory=96MiB", "sh", "-c", script]);
@@ -40,7 +41,13 @@ fn a_small_step_takes_one_process_id() {
 
 #[test]
 fn a_step_that_has_threads_gets_far_memory() {
-    assert_far_after(&["thread fill", "fill_on_a_thread", "fill_in_a_crowd", "fill_after_main", "fork fill_in_a_crowd"]);
+    assert_far_after(&[
+        "thread fill",
+        "fill_on_a_thread",
+        "fill_in_a_crowd",
+        "fill_after_main",
+        "fork fill_in_a_crowd",
+    ]);
 }
 
 #[test]
@@ -68,7 +75,7 @@ fn a_step_gets_far_memory_whatever_it_has_done_to_its_descriptors() {
 
 #[test]
 fn a_step_gets_far_memory_after_it_has_given_up_rights() {
-    if !is_root() {
+    if !rustix::process::geteuid().is_root() {
         return skip("only root can give those up");
     }
     assert_far_after(&["nobody fill", "thread nobody fill_on_a_thread", "chroot fill", "no_more_threads nobody fill"]);

@@ -210,3 +210,14 @@ fn the_next_program_keeps_huge_pages_switched_off() {
         (Cluster::start(3, "256MiB"), Program::compile("workers/huge_pages.c", &["-pthread", "-DSPAWNS"]));
     cluster.run(&["--local-memory=48MiB"], program.stock).arg("filter").success();
 }
+
+#[test]
+fn a_process_that_counts_its_threads_finds_only_its_own() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("thread_count.c", &["-pthread"]).stock);
+    for (position, arguments) in [(FIRST, "0 0"), (FIRST, "12 120"), (STEP, "0 0"), (STEP, "0 120"), (STEP, "2 20")] {
+        let script = format!("{position} {arguments}; exit");
+        let plain = command("sh").args(["-c", &script]).arg(&program).success();
+        let mut job = cluster.run(&["--local-memory=96MiB"], "sh");
+        assert_eq!(job.args(["-c", &script]).arg(&program).success(), plain, "{script}");
+    }
+}

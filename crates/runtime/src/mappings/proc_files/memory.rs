@@ -57,10 +57,15 @@ fn serve_page(transfer: Transfer, bounce: &mut [u8]) -> Result<(), c_int> {
         // It is only reserved.
         (intent == Intent::Read).then(|| bounce.fill(0)).ok_or(error)?;
     }
-    if intent == Intent::Read {
-        populate(buffer, bytes, libc::MADV_POPULATE_WRITE).or(Err(libc::EFAULT))?;
+    if intent == Intent::Read { give(bounce, buffer) } else { Ok(()) }
+}
+
+/// Copies what has been read to the program's `buffer`, which may be bad.
+pub(super) fn give(bytes: &[u8], buffer: usize) -> Result<(), c_int> {
+    if !bytes.is_empty() {
+        populate(buffer, bytes.len(), libc::MADV_POPULATE_WRITE).or(Err(libc::EFAULT))?;
         // SAFETY: the buffer is writable, and the program has asked for it.
-        unsafe { std::ptr::with_exposed_provenance_mut::<u8>(buffer).copy_from(bounce.as_ptr(), bytes) };
+        unsafe { std::ptr::with_exposed_provenance_mut::<u8>(buffer).copy_from(bytes.as_ptr(), bytes.len()) };
     }
     Ok(())
 }

@@ -3,9 +3,12 @@
 //! The kernel answers from its page tables, and never waits for a fault of ours there. So an evicted page would give `EIO` in `mem`,
 //! and pass for untouched in `pagemap`. An offset in either file stands for an address, so only calls with rare offsets need a look.
 //! Not every read can be seen, so whoever opens `pagemap` gets [an unreadable descriptor](unreadable) in its place.
+//!
+//! Reads of the files that [count its threads](thread_counts) come the same way.
 
 mod memory;
 mod page_map;
+pub(crate) mod thread_counts;
 mod unreadable;
 
 use std::ffi::c_int;
@@ -44,6 +47,7 @@ struct Transfer {
 enum Kind {
     Memory,
     PageMap(page_map::PageMap),
+    Counting(thread_counts::CountingFile),
 }
 
 /// Whether an offset concerns far memory in one of the two files.
@@ -78,13 +82,15 @@ impl Kind {
         if is_far(offset) {
             return is_own_file(descriptor, "mem").then_some(Self::Memory);
         }
-        page_map::PageMap::of(descriptor).map(Self::PageMap)
+        let counting = thread_counts::CountingFile::of(descriptor).map(Self::Counting);
+        counting.or_else(|| page_map::PageMap::of(descriptor).map(Self::PageMap))
     }
 
     fn serve(&self, transfer: Transfer) -> Result<usize, c_int> {
         match self {
             Self::Memory => memory::serve(transfer),
             Self::PageMap(page_map) => page_map.serve(transfer),
+            Self::Counting(file) => file.serve(transfer),
         }
     }
 }
@@ -100,7 +106,13 @@ impl Transfer {
 
 /// Whether a descriptor is the file of this name in the folder of this process, or of one of its threads.
 pub(crate) fn is_own_file(descriptor: c_int, name: &str) -> bool {
-    folder_of(descriptor, name).is_some_and(|folder| is_own_folder(&folder))
+    own_file_name(descriptor, &[name]).is_some()
+}
+
+/// Likewise for several names. Returns the one that it has.
+fn own_file_name<'a>(descriptor: c_int, names: &[&'a str]) -> Option<&'a str> {
+    let path = path_in_proc(descriptor)?;
+    names.iter().copied().find(|name| path.ends_with(name)).filter(|_| path.parent().is_some_and(is_own_folder))
 }
 
 /// The folder in `/proc` that a descriptor's file is in, if that has this name.
@@ -128,7 +140,11 @@ pub(crate) fn transfer(intent: Intent, descriptor: c_int, buffers: Buffers, at: 
         // SAFETY: it takes no pointer.
         unsafe { bypass(&Call::new(libc::SYS_lseek, &[file, offset, whence])) }
     };
-    let start = if at == POSITION { seek(0, libc::SEEK_CUR).ok()? } else { at };
+    let start = if at == POSITION {
+        seek(0, libc::SEEK_CUR).inspect_err(|_| thread_counts::clear(descriptor)).ok()?
+    } else {
+        at
+    };
     let (kind, _signals) = (Kind::of(descriptor, start)?, SignalMask::block());
     let pieces: Vec<[usize; 2]> = match buffers {
         Buffers::One(buffer, bytes) => vec![[buffer, bytes]],
