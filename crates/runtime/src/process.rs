@@ -260,7 +260,8 @@ fn start_heap(
         }
     };
     let (before_exit, forks) = (job::abandon, fork::HOOKS);
-    job::start(settings, feed, job_state, job::Hooks { tidy, before_exit, start_worker, forks })?;
+    let hooks = job::Hooks { tidy, before_exit, start_worker, forks };
+    pthread::starting_lasting_threads(|| job::start(settings, feed, job_state, hooks))?;
     farside_shelter::follow_ending(before_exit, signals::watch_for_unseen_handlers)?;
     // If its last descriptor were closed behind our back, the kernel would fill far memory with zeros.
     job::JOB.get().map(|job| gate.keep_open(job.cache.userfault())).transpose()?;

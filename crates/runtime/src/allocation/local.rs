@@ -5,7 +5,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_void;
 use std::ptr;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::AcqRel, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
 use farside_heap::MIN_ALIGN_BYTES;
@@ -23,16 +23,17 @@ struct Local;
 #[global_allocator]
 static LOCAL: Local = Local;
 
-/// Our first blocks, which are never freed. glibc's allocator would move the break before the local heap has started, and a program
+/// Our first blocks, of which only the latest can be freed. glibc's allocator would move the break before the local heap has started, and a program
 /// with its own `malloc` may rely on finding that where the kernel has put it.
 static EARLY: [AtomicU8; 256 << 10] = [const { AtomicU8::new(0) }; _];
 
+static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 fn allocate_early(layout: Layout) -> Option<*mut u8> {
-    static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
     let base = EARLY.as_ptr().addr();
     let offset = |used: usize| (base + used).next_multiple_of(layout.align()) - base;
     let take = |used| Some(offset(used) + layout.size()).filter(|&end| end <= EARLY.len());
-    USED_BYTES.fetch_update(Relaxed, Relaxed, take).ok().map(|used| EARLY[offset(used)..].as_ptr().cast_mut().cast())
+    USED_BYTES.fetch_update(AcqRel, Relaxed, take).ok().map(|used| EARLY[offset(used)..].as_ptr().cast_mut().cast())
 }
 
 fn is_large(layout: Layout) -> bool {
@@ -103,7 +104,10 @@ unsafe impl GlobalAlloc for Local {
                 local_heap::unmap_block(block, layout.size());
             } else if local_heap::contains(block.addr()) {
                 local_heap::free(block, layout.size());
-            } else if !EARLY.as_ptr_range().contains(&block.cast_const().cast()) {
+            } else if EARLY.as_ptr_range().contains(&block.cast_const().cast()) {
+                let start = block.addr() - EARLY.as_ptr().addr();
+                let _ = USED_BYTES.compare_exchange(start + layout.size(), start, AcqRel, Relaxed);
+            } else {
                 glibc::free(block.cast());
             }
         }

@@ -134,7 +134,7 @@ pub(crate) fn exit_now(status: c_int) -> ! {
 pub(crate) fn read_text(path: &std::ffi::CStr) -> String {
     use rustix::fs::{Mode, OFlags};
     let Ok(file) = rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()) else { return String::new() };
-    let (mut text, mut piece) = (Vec::new(), vec![0; 16 << 10]);
+    let (mut text, mut piece) = (Vec::new(), [0; PAGE_BYTES]);
     while let Ok(bytes @ 1..) = rustix::io::retry_on_intr(|| rustix::io::read(&file, &mut piece[..])) {
         text.extend(&piece[..bytes]);
     }

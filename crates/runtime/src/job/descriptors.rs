@@ -34,7 +34,7 @@ pub(crate) fn close_sheltered(except: &[RawFd]) {
     for descriptor in farside_shelter::all().filter(|descriptor| !except.contains(descriptor)) {
         farside_shelter::forget(descriptor);
         // SAFETY: the threads that owned it are not in this process.
-        unsafe { libc::syscall(libc::SYS_close, c_long::from(descriptor)) };
+        let _ = unsafe { bypass(&Call::new(libc::SYS_close, &[descriptor.cast_unsigned() as usize])) };
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) fn allow_worker() {
     [&HAS_WOKEN_EARLY, &IS_LARGE].iter().for_each(|flag| flag.store(false, Relaxed));
     CANDIDATE.store(if CANDIDATE.load(Relaxed) == u32::MAX { u32::MAX } else { std::process::id() }, Relaxed);
     IS_MAIN_THREAD.set(true);
+    meter::begin();
 }
 
 /// Call it before this process sets a seccomp filter, which might kill at the calls of a start.

@@ -24,6 +24,11 @@ thread_local! {
     static LAST: Cell<Option<(u32, Instant, usize)>> = const { Cell::new(None) };
 }
 
+/// Call it in a new child. Most call `exec` before they could have grown.
+pub(super) fn begin() {
+    LAST.set(Some((farside_shelter::process_mark(), Instant::now() + SHORTEST_PAUSE, 0)));
+}
+
 pub(super) fn has_grown(parent: &Job) -> bool {
     let has_far_memory = std::iter::successors(Some(parent), |job| job.older).any(|job| job.place.is_far());
     let (thread, is_due) = (Thread::current(), || LAST.get().is_none_or(|(_, due, _)| Instant::now() >= due));

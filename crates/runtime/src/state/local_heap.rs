@@ -13,11 +13,11 @@ use std::ffi::{c_int, c_long};
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU8, AtomicUsize};
-use std::sync::{Mutex, PoisonError};
 
 use dlmalloc::Dlmalloc;
 use farside_abi::PAGE_BYTES;
 use farside_gate::{Call, bypass};
+use rustix_futex_sync::Mutex;
 
 const MAX_SHARDS: usize = 33;
 /// The last one.
@@ -191,7 +191,7 @@ impl Shard {
             Self::check_locks(locks);
         }
         // SAFETY: nobody writes to the cell from here on.
-        work(&mut unsafe { &*self.allocator.get() }.lock().unwrap_or_else(PoisonError::into_inner))
+        work(&mut unsafe { &*self.allocator.get() }.lock())
     }
 
     #[cold]
@@ -200,7 +200,7 @@ impl Shard {
             for (index, shard) in SHARDS.iter().enumerate() {
                 // SAFETY: every other thread of this process waits below. The old allocator is not dropped.
                 unsafe {
-                    if index == KEYS_SHARD || (*shard.allocator.get()).try_lock().is_err() {
+                    if index == KEYS_SHARD || (*shard.allocator.get()).is_locked() {
                         shard.floor.store(shard.end.load(Relaxed), Relaxed);
                         shard.allocator.get().write(Self::new(index).allocator.into_inner());
                     }

@@ -47,6 +47,17 @@ static C_LIBRARYS_COUNT: OnceLock<&AtomicU32> = OnceLock::new();
 /// By `pthread_exit`.
 static HAS_MAIN_THREAD_LEFT: PerProcess<AtomicBool> = PerProcess::empty();
 
+/// A runtime is starting its threads, which last as long as the process.
+static IS_STARTING: AtomicBool = AtomicBool::new(false);
+
+/// Runs a start, whose threads get [lasting stacks](with_lasting_stack). Each of glibc's own would cost every forked child a page fault.
+pub(crate) fn starting_lasting_threads<T>(start: impl FnOnce() -> T) -> T {
+    IS_STARTING.store(true, SeqCst);
+    let result = start();
+    IS_STARTING.store(false, SeqCst);
+    result
+}
+
 /// A thread that runs the runtime's code is inside the runtime all its life, and takes none of the program's signals.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_create(
@@ -80,7 +91,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: Rust's standard library gives each thread initialised attributes.
     let copy = match unsafe { with_room_for_locals(*attributes) } {
         // SAFETY: as above.
-        copy if must_stay => unsafe { with_lasting_stack(copy) },
+        copy if must_stay || IS_STARTING.load(SeqCst) => unsafe { with_lasting_stack(copy) },
         copy => Ok(copy),
     };
     let attributes = match &copy {
