@@ -1,6 +1,7 @@
 # A step without far memory had a job's limits
 
-**Status:** mended for a step with one thread. One with several still meets the refusals, as another of its threads may be inside the runtime: [an expected failure](../../tests/bugs/step-with-threads-has-a-jobs-limits/run) shows that.
+**Status:** mended. A step is now [dormant](../dormant-steps.md) until it needs far memory, so this holds for one with several threads too.
+The retreat below remains for a step whose runtime has started early, as for a reservation.
 
 - **Found by:** a test of scripts from outside, and a reading of the tests that keep children local.
 - **How it showed:** `unshare -r` and `nsenter -m` failed with `EINVAL` as steps. A step could not map at a far address, make a 32-bit call, fork by a bare instruction or forbid itself sockets.

@@ -140,6 +140,8 @@ int main(int count, char **deeds) {
       while (dup(1) >= 0) {}
     } else if (IS("no_more_threads")) {
       if (setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1})) return 3;
+    } else if (IS("limit_bare")) {
+      if (bare(SYS_setrlimit, RLIMIT_AS, (long)&(struct rlimit){1000 * MIB, 1000 * MIB}, 0, 0)) return 3;
     } else if (IS("nobody")) {
       if (setgid(65534) || setuid(65534)) return 3;
     } else if (IS("chroot")) {

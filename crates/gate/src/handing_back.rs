@@ -48,6 +48,7 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
         // The dynamic linker may be loading another copy of the C library, whose forks the runtime must see.
         libc::SYS_mmap if maps_code(&call) => (true, false),
         libc::SYS_mmap if is_far => (false, false),
+        libc::SYS_setrlimit | libc::SYS_prlimit64 => (false, false),
         libc::SYS_mremap if is_far || call.arguments[2] >= crate::MIN_FAR_BYTES => (is_far, true),
         libc::SYS_pkey_mprotect | libc::SYS_mlock | libc::SYS_mlock2 if is_far => (true, false),
         libc::SYS_io_uring_setup => (true, false),
@@ -60,7 +61,7 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
     if !mappings.as_ref().map_or_else(may_have_runtime, Mappings::have_runtime) {
         return false;
     }
-    // A dormant step must hear of all these, as any may make it grow, or take the addresses that it has reserved.
+    // A dormant step must hear of all these, as each may make it grow, or concern the addresses that it has reserved.
     let is_needed = mappings.as_ref().is_some_and(|mappings| is_needed || mappings.are_dormant());
     let trace = |status: Status| start_tracer(Arc::clone(listener), stopped.clone(), status.handled_signals());
     let is_handed_back = is_needed && Status::of(thread).is_some_and(trace);

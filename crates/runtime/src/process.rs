@@ -210,12 +210,13 @@ fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<
         ));
     }
     let _signals = farside_cache::SignalMask::block();
-    let can_be_far = children::has_addresses()
+    let can_be_far = dormancy::job_state().is_some_and(is_unconfined)
+        && children::has_addresses()
         && can_have_threads()
         && descriptors::has_room_for_shelter()
         && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok();
     let admission = can_be_far.then(|| invitation.call().make(Wish::Join, Admission::receive).ok()).flatten();
-    let Some(admission) = admission.filter(|it| is_unconfined(it.job_state) && placeholders::start()) else { return };
+    let Some(admission) = admission.filter(|_| placeholders::start()) else { return };
     descriptors::open_shelter();
     farside_shelter::share_ending(&admission.job_state.ending, false);
     ids::prepare();

@@ -64,8 +64,8 @@ fn a_step_gets_far_memory_while_a_librarys_constructor_waits() {
 }
 
 #[test]
-fn a_steps_bare_mapping_is_far() {
-    assert_far_after(&["map_bare", "thread map_bare"]);
+fn a_step_gets_far_memory_by_and_after_bare_instructions() {
+    assert_far_after(&["map_bare", "thread map_bare", "limit_bare fill"]);
 }
 
 #[test]

@@ -152,6 +152,11 @@ fn a_small_child_may_confine_itself_or_fork_by_a_bare_instruction() {
 }
 
 #[test]
+fn a_small_step_may_do_so_beside_other_threads() {
+    as_in_a_plain_run("", &[STEP], "lasting_thread bare_fork no_network");
+}
+
+#[test]
 fn it_is_still_small_with_a_break_or_a_reservation() {
     for deeds in
         ["sbrk=1 users touch fork touch sbrk=20", "reserve=999 touch bare_fork touch", "sbrk=1 no_network touch"]
