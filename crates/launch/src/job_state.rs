@@ -48,6 +48,8 @@ pub struct SharedJobState {
     pub forbidden_calls: AtomicU32,
     /// The id of the process that holds the gate's listener, or 0.
     pub gatekeeper: AtomicI32,
+    /// The id of the living process whose program has begun last, as the agent has last found it.
+    pub newest_program: AtomicU32,
     /// Some forked child has come to have a heap of its own.
     pub has_had_workers: AtomicBool,
     /// The most that the heaps have had on lenders together.

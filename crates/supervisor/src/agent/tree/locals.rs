@@ -43,8 +43,8 @@ pub struct Locals {
     seceded: Mutex<Vec<(u32, Arc<OwnedFd>, Outsider)>>,
     /// The marks of the job's own reruns, if steps of it have started any.
     reruns: Mutex<Vec<Mark>>,
-    /// Those that have begun without a process slot. They count even once their parents have gone.
-    steps: Mutex<BTreeSet<u32>>,
+    /// The processes whose programs have called the agent, the newest last. They count even once their parents have gone.
+    programs: Mutex<Vec<u32>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     checkpoint: Checkpoint,
@@ -62,7 +62,7 @@ impl Locals {
             mark,
             seceded: Mutex::new(seceded.collect()),
             reruns,
-            steps: Mutex::default(),
+            programs: Mutex::default(),
             bytes,
             further_bytes,
             checkpoint,
@@ -92,18 +92,22 @@ impl Locals {
         self.reruns.lock().unwrap_or_else(PoisonError::into_inner).iter().any(|mark| mark.is_on(pid))
     }
 
-    /// Notes a step that has just begun.
-    pub(super) fn add_step(&self, pid: u32) {
-        self.steps.lock().unwrap_or_else(PoisonError::into_inner).insert(pid);
+    /// Notes a program that has just called the agent.
+    pub(super) fn add_program(&self, pid: u32) {
+        let mut programs = self.programs.lock().unwrap_or_else(PoisonError::into_inner);
+        programs.retain(|&other| other != pid);
+        programs.push(pid);
     }
 
-    /// Those steps that still run, and have not become jobs of their own.
-    fn living_steps(&self) -> BTreeSet<u32> {
-        let steps = || self.steps.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut taken = std::mem::take(&mut *steps());
-        taken.retain(|&pid| self.mark.is_on(pid) && is_alive(pid));
-        steps().extend(&taken);
-        taken
+    /// Those of them that still run, and have not become jobs of their own.
+    fn living_programs(&self) -> Vec<u32> {
+        let programs = || self.programs.lock().unwrap_or_else(PoisonError::into_inner);
+        let before = programs().clone();
+        // The next step must not wait for these looks.
+        let gone = BTreeSet::from_iter(before.into_iter().filter(|&pid| !(is_alive(pid) && self.mark.is_on(pid))));
+        let mut programs = programs();
+        programs.retain(|pid| !gone.contains(pid));
+        programs.clone()
     }
 
     /// What they had at the last look.
@@ -246,8 +250,10 @@ impl Locals {
         std::thread::spawn(move || {
             loop {
                 std::thread::sleep(pause);
-                let (start, steps) = (Instant::now(), self.living_steps());
-                let pids = if job_state.has_spawned() { self.find(steps, false) } else { Vec::new() };
+                let (start, programs) = (Instant::now(), self.living_programs());
+                job_state.newest_program.store(programs.last().copied().unwrap_or(0), Relaxed);
+                let pids =
+                    if job_state.has_spawned() { self.find(BTreeSet::from_iter(programs), false) } else { Vec::new() };
                 let size = |pid| {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))

@@ -178,6 +178,7 @@ impl Tree {
                 && let Some(link) = files.next().or_else(silent_socket)
             {
                 self.audience.add_process(pid, Arc::clone(&process));
+                self.locals.add_program(pid);
                 let (slot, link) = (&self.job_state.slots[index], Arc::new(link.into()));
                 let (first_members, activity) = (Some(Default::default()), (0, Instant::now()));
                 self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });
@@ -331,7 +332,7 @@ impl Tree {
         let Some(door) = &self.door else { return };
         // If this fails, the process is about to end.
         let _ = farside_launch::send_welcome(link, &door.invitation, self.port.as_ref(), &self.job_state_file);
-        self.locals.add_step(pid);
+        self.locals.add_program(pid);
         self.last_step_began = Some(Instant::now());
     }
 
@@ -376,6 +377,7 @@ impl Tree {
         // Only now: a program whose answer is cut short must see its link close.
         self.checkpoint.write(Key::ProcessSlot(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
+        self.locals.add_program(pid);
         let (link, first_members, activity) =
             (Arc::new(link), Some((settings.members, settings.whole)), (0, Instant::now()));
         self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });

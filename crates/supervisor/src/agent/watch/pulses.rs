@@ -42,8 +42,8 @@ impl Pulses {
     pub fn step(&self, job_state: &SharedJobState) -> Option<Step> {
         let busy = self.fresh().filter(|pulse| pulse.busy_threads >= MIN_BUSY_THREADS);
         let busiest = busy.max_by(|one, other| one.busy_threads.total_cmp(&other.busy_threads));
-        let newest = || Some(job_state.slots.iter().max_by_key(|slot| slot.heap.load(SeqCst))?.pid.load(SeqCst));
-        let pid = busiest.map(|pulse| pulse.pid).or_else(newest)?;
+        let newest = || job_state.newest_program.load(SeqCst);
+        let pid = busiest.map_or_else(newest, |pulse| pulse.pid);
         // Its arguments may hold secrets.
         let name = std::fs::read(format!("/proc/{pid}/comm")).ok()?;
         let line = self.fresh().find(|pulse| pulse.pid == pid).and_then(|pulse| pulse.line.clone());
