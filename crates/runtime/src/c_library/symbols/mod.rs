@@ -279,9 +279,15 @@ impl Library {
         found
     }
 
+    /// Like [`around`](Self::around), and the answer is kept. A sanitizer may come back here from within the search.
+    fn kept_in(cell: &OnceLock<Self>, address: usize) -> Self {
+        let found = cell.get().copied().unwrap_or_else(|| Self::around(address));
+        *cell.get_or_init(|| found)
+    }
+
     pub(crate) fn ours() -> Self {
         static OURS: OnceLock<Library> = OnceLock::new();
-        *OURS.get_or_init(|| Self::around((Self::ours as *const ()).addr()))
+        Self::kept_in(&OURS, (Self::ours as *const ()).addr())
     }
 
     pub(crate) fn precedes(self, other: Self) -> bool {
@@ -295,7 +301,7 @@ impl Library {
     pub(crate) fn glibc() -> Self {
         static GLIBC: OnceLock<Library> = OnceLock::new();
         // SAFETY: it only returns a constant of the C library's.
-        *GLIBC.get_or_init(|| Self::around(unsafe { libc::gnu_get_libc_version() }.addr()))
+        Self::kept_in(&GLIBC, unsafe { libc::gnu_get_libc_version() }.addr())
     }
 
     pub(crate) fn executable() -> Self {

@@ -1,0 +1,52 @@
+# A step starts its runtime only when it needs far memory
+
+## The problem
+
+Every program that a job started, even `true`, started 64 placeholder threads and then 28 or more real ones, before its `main`. Tests from outside found four bugs with that one cause:
+[process ids wrapped](bugs/steps-wrap-the-process-ids.md), [Chromium crashed](bugs/chromium-crashes-as-a-step.md), [`make -j24` could not fork](bugs/small-steps-use-up-the-limit-on-processes.md), and
+[a script's loop took ten times as long](bugs/every-small-step-takes-ten-times-as-long.md).
+
+## The design
+
+A step is [dormant](../crates/runtime/src/job/dormancy.rs). Before `main` it does only what must come before the program's code: it takes over the C library's symbols, signals, `fork` and `exec`, and reserves the far addresses.
+It calls the agent once, for the job's shared state and its port, and waits there for room in the budget as before. It has no process slot, so the agent measures it from outside.
+Its mode is that of a small forked child, which the runtime already knew. When it has allocated 8 MiB it starts what it used to start at once, tuned loops included.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A step that starts a thread | It stays dormant, and any thread may start the runtime later | Starting at its first thread, as a forked child does. `sort`, `git` and `rg` would still take 92 ids. A forked child must, as it begins all its globals anew; a step has none to begin anew |
+| Other threads during a start | They run on, and wait only if they need the runtime | Halting them. One may hold a lock of glibc's that `pthread_create` needs |
+| A step that gives up a right that a start needs | It starts just before that call, and is then as every step used to be | Opening the userfaultfd and the agent's socket ahead. Every step would have descriptors of ours, and could close them |
+| A bare `mmap` or `setrlimit` | The gatekeeper [hands it back](../crates/gate/src/handing_back.rs) | Leaving it local, as for a forked child. An allocator that makes its own calls would escape the budget |
+| The far addresses | Reserved, and checked again at the start | Left free. A program's hinted mapping would land there, and keep it local |
+| Which calls the inherited seccomp filters forbid | The first process tries them, and shares the answer | Each step tried them with twelve forks, so in Docker it took 104 ids |
+
+### What a late start had to be made safe against
+
+- **The dynamic linker's lock.** Rust's standard library calls `dlsym` for its first thread. A library's constructor holds that lock, and may wait for the thread that is starting the runtime. Our `dlsym` now reads glibc's table without it.
+- **The program's own `malloc`.** A start comes under its lock, and needs the linker's lock for thread-local storage, whose holder may be in that `malloc`. Such a step starts at its first thread.
+- **Affinity.** Our threads would inherit that of a bound OpenMP worker. The caller gets the step's first processors back for the start.
+- **Look-ahead** must know of every protected page in the program's image and stacks. Those calls are [noted](../crates/runtime/src/mappings/hidden.rs), and told afterwards. Handlers have their stand-ins from the beginning.
+- **The main thread's end** takes `/proc/self/mem` with it, so the start comes just before.
+
+**What is left:** for some milliseconds a start holds a few low descriptors. A thread that closes or replaces descriptors which it does not own, at that very moment, could break it.
+
+### Wrong guesses
+
+- That the limit on data would behave as the one on addresses. The reservation does not count as data, so a step under `ulimit -d` stayed local. `limits_on_memory_count_the_programs_own` caught it.
+- That nothing but the budget read the process slots. `farside status` named the newest step by them; a test caught that too.
+- That this would cure Chromium. It reserves gigabytes at once, and so has our threads all the same. It also took [hiding them](bugs/rust-program-loses-its-time-zone.md).
+
+## The placeholders stay, for a start only
+
+A start cannot be undone half way, so [64 placeholders](bugs/child-without-room-for-threads-ends-the-job.md) still come before it. Only a process that needs far memory now pays for them. Three ways to delete them lost, on paper:
+
+| Way | Why not |
+|---|---|
+| Undo a start whose thread finds no place, by a retreat | That resets the local heap's locks, which the program's other threads may hold. An earlier [attempt](bugs/small-step-has-a-jobs-limits.md) hung in 12 runs of 12 |
+| Read the limits, and skip them where there is ample room | A container cannot see its ancestors' `pids.max`. A wrong guess ends a job that works today |
+| Wait until a place is free | The job's own steps may be holding them all |
+
+## Cost
+
+COST
