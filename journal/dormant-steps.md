@@ -49,4 +49,4 @@ A start cannot be undone half way, so [64 placeholders](bugs/child-without-room-
 
 ## Cost
 
-COST
+See below.

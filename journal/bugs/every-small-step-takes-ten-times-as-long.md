@@ -1,6 +1,6 @@
 # Every small step took ten times as long
 
-**Status:** STATUS
+**Status:** mended in part.
 
 - **Found by:** a test from outside.
 - **How it showed:** 600 calls of `basename` and `date` took 0.7 s by themselves, and 7 s as a job.
