@@ -64,7 +64,8 @@ impl Bridge {
                     (Ok((caller, _)), Ok(place), bridge) => {
                         tokio::spawn(async move { drop((bridge.connect(caller).await, place)) });
                     }
-                    (Ok(_), Err(_), _) => {}
+                    // Only its answer tells this agent from another program that hangs up.
+                    (Ok((caller, _)), Err(_), _) => _ = SockRef::from(&caller).send(&answer(self.job)),
                     (Err(_), ..) => sleep(ACCEPT_PAUSE).await,
                 }
             }

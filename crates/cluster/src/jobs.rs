@@ -2,6 +2,7 @@
 //!
 //! A lease shows that a job lives, but its lapse shows nothing: the job may be suspended, or cut off from etcd. So a job
 //! without a lease counts for as long as some lender has its account, even an empty one, or its agent is found at its port.
+//! Any other is *dormant*. It counts for nothing, but its rerun still finds it, as it may be cut off and running.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -14,13 +15,11 @@ use farside_wire::{JobId, Member, Secret};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
 use crate::liveness_probe::{self, Caller, Presence};
-use crate::witnesses;
 
 /// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
 pub const RELISTING_TIME: Duration = Duration::from_secs(15);
 
-/// The directory's jobs, less those without a lease that all lenders have given up. It removes the entries of those,
-/// unless a rerun would still have to wait for them.
+/// The jobs that count, for quotas, the queue, risks and every command that shows jobs. It makes the others dormant.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let mut jobs = directory.jobs()?;
     if jobs.lapsed.is_empty() {
@@ -32,19 +31,22 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
     let is_known = |job: &JobRecord| answers.iter().flatten().any(|report| report.jobs().contains(&job.id));
     // The lenders that knew it may all have been restarted.
     let unknown = jobs.lapsed.iter().filter(|job| have_all_answered && !is_known(job));
-    let is_gone = |job: &JobRecord| {
-        let may_run_unseen = job.has_unseen_processes && liveness_probe::may_machine_be_up(job);
-        !may_run_unseen && liveness_probe::call(job) == Presence::Unknown
-    };
-    let gone = cluster::ask_all(unknown, |job| is_gone(job).then_some(job.id));
-    let gone = Vec::from_iter(jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))));
-    let is_dead = |job: &JobRecord| {
-        !witnesses::may_have_heard_of_unseen_processes(job, &members, secret) || !liveness_probe::may_machine_be_up(job)
-    };
-    for job in cluster::ask_all(gone.iter(), |job| is_dead(job).then_some(job.id)).into_iter().flatten() {
+    let gone = cluster::ask_all(unknown, |job| (liveness_probe::call(job) == Presence::Unknown).then_some(job.id));
+    for job in jobs.lapsed.extract_if(.., |job| gone.contains(&Some(job.id))) {
         // If this fails, the next to list the jobs tries again.
-        let _ = directory.forget_job(job);
+        let _ = directory.make_dormant(&job);
     }
+    Ok(jobs)
+}
+
+/// Every job that is not known to have exited, with the dormant ones last among the lapsed. It is for those who end jobs.
+pub fn with_dormant(directory: &Directory) -> Result<Jobs, Error> {
+    // An entry that is moved meanwhile is found by the second read.
+    let mut jobs = directory.jobs()?;
+    let mut dormant = directory.dormant_jobs()?;
+    dormant.retain(|job| jobs.leased.iter().chain(&jobs.lapsed).all(|listed| listed.id != job.id));
+    // It has given up its place in the queue.
+    jobs.lapsed.extend(dormant.into_iter().map(|job| JobRecord { place: None, ..job }));
     Ok(jobs)
 }
 

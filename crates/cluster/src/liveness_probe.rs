@@ -57,6 +57,14 @@ pub fn may_machine_be_up(job: &JobRecord) -> bool {
     })
 }
 
+/// Whether the job ran on this very machine, by its name and its address, before that last booted.
+pub fn is_of_an_earlier_boot(job: &JobRecord) -> bool {
+    let is_of_another_boot = |space: &str| crate::host::boot_name().is_ok_and(|boot| !space.starts_with(&boot));
+    job.host == crate::host::name()
+        && job.agent_address.is_some_and(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
+        && job.process_space.as_deref().is_some_and(is_of_another_boot)
+}
+
 /// Asks a job's agent for the present size of the job's slabs, counting one copy: without those that it is asking for, and with them.
 pub fn ask_sizes(job: &JobRecord, secret: &Secret) -> Option<[u64; 2]> {
     let mut answer = [[0; size_of::<u64>()]; 2];
@@ -80,14 +88,12 @@ impl Caller {
             return Presence::Unknown;
         };
         match hear(&stream, job) {
-            Ok(Some(false)) => Presence::Unknown,
-            Err(error) if error.kind() == ErrorKind::TimedOut => Presence::Unknown,
+            Ok(true) => Presence::Running,
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.waiting = Some(stream);
                 Presence::Stopped
             }
-            // An agent that has too many callers hangs up.
-            _ => Presence::Running,
+            _ => Presence::Unknown,
         }
     }
 }
@@ -101,10 +107,10 @@ fn dial(address: SocketAddr, question: &[u8]) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Whether the answer is that of this job's agent. `None` if the call was hung up on.
-fn hear(mut socket: impl Read, job: JobId) -> io::Result<Option<bool>> {
+/// Whether the answer is that of this job's agent.
+fn hear(mut socket: impl Read, job: JobId) -> io::Result<bool> {
     let mut answer = [0; 64];
-    socket.read(&mut answer).map(|bytes| (bytes > 0).then(|| answer[..bytes] == bridge::answer(job)))
+    socket.read(&mut answer).map(|bytes| answer[..bytes] == bridge::answer(job))
 }
 
 struct Call {
@@ -130,7 +136,7 @@ impl Call {
     /// Since when it has been left waiting.
     fn waiting_since(&mut self, job: JobId, now: Instant) -> Option<Instant> {
         let answer = hear(self.socket.as_ref()?, job);
-        self.was_answered = matches!(answer, Ok(Some(true)));
+        self.was_answered = matches!(answer, Ok(true));
         self.socket.take_if(|_| !answer.is_err_and(|error| error.kind() == ErrorKind::WouldBlock));
         let socket = self.socket.as_ref()?;
         if self.accepted_at.is_none() && socket.send_with_flags(QUESTION, libc::MSG_NOSIGNAL).is_ok() {
@@ -194,6 +200,27 @@ mod tests {
             std::thread::sleep(Duration::from_millis(1));
         }
         assert!(found.iter().all(|&job| job == JobId(1)));
+    }
+
+    #[test]
+    fn a_server_that_hangs_up_is_no_agent_but_an_agent_with_too_many_callers_is() {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = server.local_addr().ok();
+        std::thread::spawn(move || server.incoming().for_each(drop));
+        let outcome = |address| {
+            let mut caller = Caller::default();
+            std::iter::repeat_with(|| caller.call(JobId(1), address)).find(|it| *it != Presence::Stopped).unwrap()
+        };
+        assert!(outcome(address) == Presence::Unknown);
+
+        let secret = farside_wire::Secret::from_bytes(b"secret");
+        let bridge =
+            bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new), job_state: <_>::default() };
+        let listener = listen(([127, 0, 0, 1], 1).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        bridge.serve(listener).unwrap();
+        let _crowd = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+        assert!(outcome(Some(address)) == Presence::Running);
     }
 
     #[test]

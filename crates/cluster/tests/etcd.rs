@@ -40,6 +40,7 @@ fn job(id: u64) -> JobRecord {
         witnesses: Vec::new(),
         process_space: None,
         has_unseen_processes: false,
+        generation: 0,
         replaces: None,
         account: None,
     }
@@ -151,6 +152,7 @@ fn a_cancellation_comes_back_after_etcd_lost_everything() {
         }
         watch.keep_listed(&jobs);
     };
+    let _lease = directory.register_job(&job(1)).unwrap();
     directory.cancel_job(JobId(1), &Cancellation { by: String::new(), grace: Duration::MAX }).unwrap();
     await_order(&mut watch);
     etcd.kill();

@@ -22,7 +22,7 @@ mod reader;
 mod repair;
 mod repair_requests;
 mod report;
-mod reruns;
+pub mod reruns;
 mod serve;
 mod slack;
 mod slowest;
@@ -46,11 +46,10 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 pub use dial::{BRIDGE_PASS_BYTES, ask_all, bridge_pass};
 pub use emulation::job_link::JobBandwidth;
 pub use reader::{Reader, list_members, visit};
-pub use repair::gossip::{exchange_fate, exchange_unseen};
+pub use repair::gossip::ask;
 pub use repair::reach::unreached;
 use repair::{gossip, rounds};
 pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};
-pub use reruns::Fate;
 pub use serve::buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use serve::credits;
 use serve::worker;
@@ -219,6 +218,11 @@ impl Lender {
     /// Before it stops on the strength of that, [resize](Self::resize) it to nothing, so that no other counts on it.
     pub fn last_copy_bytes(&self, members: &[Member]) -> u64 {
         rounds::last_copy_bytes(&self.state, members)
+    }
+
+    /// Reads or changes what jobs and their reruns have left here. Every worker may wait for that, so `action` must not block.
+    pub fn with_book<T>(&self, action: impl FnOnce(&mut reruns::Book) -> T) -> T {
+        action(&mut self.state.book.lock())
     }
 
     /// The jobs that hold slabs here, or did, and have not been reclaimed.

@@ -18,7 +18,7 @@ use crate::ledger::Ledger;
 use crate::mailbox::Mailbox;
 use crate::pull_queue::PullQueues;
 use crate::report::{CopyReport, Counters, Report};
-use crate::reruns::ReplacedJobs;
+use crate::reruns::Book;
 use crate::slowest::Slowest;
 use crate::storage::memory::{Pool, Region};
 use crate::ways::Ways;
@@ -76,7 +76,7 @@ pub(crate) struct State {
     pub absentees: Mutex<BTreeMap<LenderId, Absentee>>,
     pub gossip: Mutex<Vec<Member>>,
     pub heard_orders: Mutex<Option<Orders>>,
-    pub replaced: Mutex<ReplacedJobs>,
+    pub book: Mutex<Book>,
     pub ways: Ways,
     /// How many connections each job has open.
     pub connected: Mutex<FxHashMap<JobId, usize>>,
@@ -172,7 +172,7 @@ impl State {
             absentees: Mutex::default(),
             gossip: Mutex::default(),
             heard_orders: Mutex::default(),
-            replaced: Mutex::default(),
+            book: Mutex::default(),
             ways: Ways::default(),
             config,
         })
@@ -213,8 +213,10 @@ impl State {
 
     pub fn report(&self) -> Report {
         let counters = self.counters();
-        let connected = self.connected.lock().keys().copied().collect();
+        let mut connected = Vec::from_iter(self.connected.lock().keys().copied());
         let ledger = self.ledger.read();
+        // A job that was forgotten while it was suspended keeps its connections for as long as it sleeps.
+        connected.retain(|&job| !ledger.has_ended(job));
         let copies = ledger.complete_copies().map(|(job, slab, copy)| CopyReport {
             job,
             slab,

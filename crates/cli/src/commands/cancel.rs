@@ -37,13 +37,14 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
     let mut listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
-    if options.forget {
-        // A rerun can wait for a job that is no longer shown.
-        listed = directory.jobs().map_err(cluster::with_cure)?;
+    // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
+    let is_named = |job: &JobRecord| job.name == wanted || job.id.to_string() == wanted;
+    if options.forget && !listed.lapsed.iter().any(is_named) {
+        listed = jobs::with_dormant(&directory).map_err(cluster::with_cure)?;
     }
     let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
     let mut jobs = jobs::all(listed);
-    jobs.retain(|job| job.name == wanted || job.id.to_string() == wanted);
+    jobs.retain(is_named);
     // A dead job stays listed until its room is needed, and must not get in the way of the next night's of that name.
     let is_meant = |job: &JobRecord| silent.contains(&job.id) == options.forget;
     if jobs.iter().any(is_meant) {

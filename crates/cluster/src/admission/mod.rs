@@ -27,10 +27,10 @@ use crate::values::show_size;
 
 /// Between two tries of a waiting job.
 pub const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a job that is too large for the present lenders holds up the queue, since one may only be restarting.
-const STANDING_ASIDE_AFTER: Duration = Duration::from_secs(20);
+/// How long a job that waits for something else than room holds up the queue. A lender restarts in that time, and a dead job is fenced.
+pub const STANDING_ASIDE_AFTER: Duration = Duration::from_secs(20);
 /// Beyond this it is not an outage that has just ended, but a member that keeps losing its connection.
-const LONGEST_SETTLING: Duration = Duration::from_secs(6);
+pub const LONGEST_SETTLING: Duration = Duration::from_secs(6);
 /// Between two appeals of a job that finds no room. Each costs the running jobs their extra copies for a while.
 const APPEAL_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -253,7 +253,7 @@ impl Waiter {
             Some(_) => Some(OTHERS_REGISTERING.to_owned()),
             None => self
                 .leave_queue(listing, settled_since)
-                .and_then(|()| recount(listing, quota, &self.displaced, directory))
+                .and_then(|()| recount(listing, quota, &self.displaced, directory, secret))
                 .err(),
         };
         let answering = members.iter().chain(&draining).filter(|it| !self.silent.contains(&it.id));
@@ -321,10 +321,16 @@ impl Waiter {
 /// Puts a job back that has just left the queue, if its owner's jobs now exceed the `quota`.
 ///
 /// A rerun takes an earlier place, and so does not wait for a job that is in its last try. Of two such, the later to leave sees the other.
-fn recount(listing: &Listing, quota: Option<u64>, displaced: &[JobId], directory: &Directory) -> Result<(), String> {
+fn recount(
+    listing: &Listing,
+    quota: Option<u64>,
+    displaced: &[JobId],
+    directory: &Directory,
+    secret: &Secret,
+) -> Result<(), String> {
     let (Some(quota), owner) = (quota, listing.record().owner) else { return Ok(()) };
     let staying = |jobs| Vec::from_iter(jobs::all(jobs).into_iter().filter(|it| !displaced.contains(&it.id)));
-    let reason = match directory.jobs().map(staying) {
+    let reason = match jobs::list(directory, secret).map(staying) {
         Ok(jobs) if queue::started_bytes(&owner, &jobs) <= quota => return Ok(()),
         Ok(_) => queue::beyond_quota(&owner, quota),
         Err(_) => SILENCE.to_owned(),
@@ -447,9 +453,14 @@ fn leaves_room_for_repair(bytes: u64, lenders: &[(&Member, Option<&Report>)]) ->
     })
 }
 
+/// Has these `lenders` hold nothing more for a job.
+pub fn release(job: JobId, lenders: Vec<Member>, secret: &Secret) {
+    Holds(lenders.into_iter().map(|member| (member, 0)).collect()).ask(job, secret);
+}
+
 impl Holds {
     fn release(self, job: JobId, secret: &Secret) {
-        Self(self.0.into_iter().map(|(member, _)| (member, 0)).collect()).ask(job, secret);
+        release(job, self.0.into_iter().map(|(member, _)| member).collect(), secret);
     }
 
     /// Asks all the lenders at once, and says whether each has granted its share.

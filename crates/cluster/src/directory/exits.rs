@@ -20,6 +20,7 @@ pub(crate) async fn announce_exit(connection: Connection, job: JobId) -> Result<
         TxnOp::put(key, notice, Some(PutOptions::new().with_lease(lease))),
         TxnOp::delete(records::job_key(job), None),
         TxnOp::delete(records::started_key(job), None),
+        TxnOp::delete(records::dormant_key(job), None),
     ];
     connection.bounded(client.txn(Txn::new().and_then(changes))).await.map(drop)
 }

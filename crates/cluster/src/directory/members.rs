@@ -99,10 +99,19 @@ impl MemberWatch {
 
     /// Waits for the membership to change, and returns all of it. Changes that nobody waited for are merged.
     pub fn next_change(&mut self) -> Vec<Member> {
+        self.next_change_noting(drop)
+    }
+
+    /// The same, and at each look `note` gets the lenders that hold their leases. Those have no grace.
+    pub fn next_change_noting(&mut self, note: impl Fn(Vec<Member>)) -> Vec<Member> {
         loop {
             // A wait takes the mark off.
             self.mirror.mark_changed();
-            if self.update() {
+            let has_changed = self.update();
+            if let Some(lenders) = &self.lenders {
+                note(self.view.members.iter().filter(|it| lenders.alive.contains(&it.id)).cloned().collect());
+            }
+            if has_changed {
                 return self.view.members.clone();
             }
             let patience = if self.view.lapsed_since.is_empty() { 3600 } else { 1 };

@@ -1,11 +1,11 @@
 //! A local copy of all signed keys under a prefix, kept current by a watch.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, Event, PutOptions, Txn, TxnOp, WatchOptions};
+use etcd_client::{Event, WatchOptions};
 use farside_wire::JobId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -13,8 +13,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::connection::{Connection, Error, RETRY_PAUSE, root_cause};
+use super::keeper::{Keeper, Loss};
 use super::records::{self, BudgetOrder, Cancellation, Entries, JobRecord};
-use super::{access, exits, history, signed};
+use super::{access, signed};
 
 /// The copy; `None` while etcd is out of reach, for then nothing is known.
 pub(crate) type Mirror = watch::Receiver<Option<Entries>>;
@@ -103,72 +104,36 @@ pub struct JobWatch {
     runtime: Handle,
     connection: Connection,
     mirror: Mirror,
-    /// The last entry that was seen of each job that is to stay listed.
-    entries: BTreeMap<JobId, Vec<u8>>,
-    /// Likewise the order to end it, with the time at which that runs out.
-    cancellations: BTreeMap<JobId, (Vec<u8>, Instant)>,
-    /// Those of them that had no lease at the last look.
-    silent: BTreeSet<JobId>,
-    /// The latest that were cancelled, or given up while they were silent, with their orders. They may yet wake.
-    ended: VecDeque<(JobId, Option<Vec<u8>>)>,
-    relisting: Option<JoinHandle<()>>,
+    keeper: Keeper,
+    mending: Option<JoinHandle<()>>,
 }
-
-const MAX_ENDED: usize = 1024;
 
 impl JobWatch {
     pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
-        let (entries, cancellations, silent, ended) = Default::default();
-        Self { runtime, connection, mirror, entries, cancellations, silent, ended, relisting: None }
+        Self { runtime, connection, mirror, keeper: Keeper::default(), mending: None }
     }
 
-    /// Remembers the entries and the cancellations of these jobs, and writes back those that etcd has lost. A job that is silent cannot do so itself.
-    ///
-    /// If one that was ended from outside is listed again, so is its end.
-    pub fn keep_listed(&mut self, jobs: &BTreeSet<JobId>) {
-        let Some(entries) = &*self.mirror.borrow() else { return };
-        for (job, _) in self.entries.extract_if(.., |&job, _| entries.contains_key(&records::exit_key(job))) {
-            let order = entries.get(&records::cancel_key(job)).cloned();
-            self.ended.extend((order.is_some() || self.silent.contains(&job)).then_some((job, order)));
+    /// For a lender that has these `accounts`: [remembers](super::keeper) all jobs, and writes back what etcd has lost. It does not block.
+    pub fn keep_listed(&mut self, accounts: &BTreeSet<JobId>) {
+        let Some(mut losses) = self.mirror.borrow().as_ref().map(|it| self.keeper.compare(it, accounts)) else {
+            return;
+        };
+        if losses.is_empty() || self.mending.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
         }
-        self.ended.drain(..self.ended.len().saturating_sub(MAX_ENDED));
-        let revived = self.ended.iter().filter(|&&(job, _)| {
-            entries.contains_key(&records::started_key(job)) && !entries.contains_key(&records::exit_key(job))
-        });
-        let revived = BTreeMap::from_iter(revived.cloned());
-        self.silent = jobs.iter().copied().filter(|&job| !entries.contains_key(&records::job_key(job))).collect();
-        self.entries.retain(|job, _| jobs.contains(job));
-        self.cancellations.retain(|job, (_, until)| jobs.contains(job) && Instant::now() < *until);
-        let (mut lost, mut lost_orders) = (Vec::new(), Vec::new());
-        for &job in jobs.iter().filter(|&&job| !entries.contains_key(&records::exit_key(job))) {
-            match entries.get(&records::started_key(job)) {
-                Some(entry) => _ = self.entries.insert(job, entry.clone()),
-                None => lost.extend(self.entries.get(&job).map(|entry| (job, entry.clone()))),
+        // Each lender goes through them in an order of its own, so that they share the writes. An order precedes its job's entry or exit.
+        fastrand::shuffle(&mut losses);
+        losses.sort_by_key(|loss| !matches!(loss, Loss::Note(..)));
+        let (connection, mirror) = (self.connection.clone(), self.mirror.clone());
+        self.mending = Some(self.runtime.spawn(async move {
+            for loss in losses {
+                if mirror.borrow().as_ref().is_some_and(|entries| !loss.is_mended(entries)) {
+                    // What fails is still lost at the next call.
+                    let _ = loss.mend(&connection).await;
+                }
             }
-            match (entries.get(&records::cancel_key(job)), self.cancellations.get(&job)) {
-                (Some(order), Some((known, _))) if order == known => {}
-                (Some(order), _) => {
-                    self.cancellations.insert(job, (order.clone(), Instant::now() + exits::EXIT_NOTICE_TIME));
-                }
-                (None, known) => lost_orders.extend(known.map(|known| (job, known.clone()))),
-            }
-        }
-        let until = Instant::now() + exits::EXIT_NOTICE_TIME;
-        lost_orders.extend(revived.iter().filter_map(|(&job, order)| Some((job, (order.clone()?, until)))));
-        if lost.len() + lost_orders.len() + revived.len() > 0
-            && self.relisting.as_ref().is_none_or(JoinHandle::is_finished)
-        {
-            let connection = self.connection.clone();
-            self.relisting = Some(self.runtime.spawn(async move {
-                for (job, (order, until)) in lost_orders {
-                    let _ = cancel_again(&connection, job, &order, until).await;
-                }
-                for job in revived.into_keys() {
-                    let _ = exits::announce_exit(connection.clone(), job).await;
-                }
-                relist(connection, lost).await;
-            }));
-        }
+            sleep(RETRY_PAUSE).await;
+        }));
     }
 
     /// Waits until something changes other than the contents of a job's entry, or for `patience`.
@@ -190,7 +155,12 @@ impl JobWatch {
 
     /// Where a job's agent listens.
     pub fn agent_address(&self, job: JobId) -> Option<SocketAddr> {
-        records::decode::<JobRecord>(self.mirror.borrow().as_ref()?, &records::started_key(job))?.agent_address
+        self.entry(job)?.agent_address
+    }
+
+    /// The entry of a job that has left the queue.
+    pub fn entry(&self, job: JobId) -> Option<JobRecord> {
+        records::decode(self.mirror.borrow().as_ref()?, &records::started_key(job))
     }
 
     /// The state of each of `jobs`.
@@ -204,34 +174,6 @@ impl JobWatch {
         };
         jobs.into_iter().map(|job| (job, state(job))).collect()
     }
-}
-
-/// Leaves a newer order as it is.
-async fn cancel_again(connection: &Connection, job: JobId, order: &[u8], until: Instant) -> Result<(), Error> {
-    let (key, (mut client, lease)) = (records::cancel_key(job), connection.grant(until - Instant::now()).await?);
-    let (order, options) = (signed::sign(&connection.secret, &key, order), PutOptions::new().with_lease(lease));
-    let write = Txn::new().when([Compare::version(key.as_str(), CompareOp::Equal, 0)]);
-    connection.bounded(client.txn(write.and_then([TxnOp::put(key, order, Some(options))]))).await.map(drop)
-}
-
-/// Writes the entry of each job that still has none, and has not exited. What fails is tried again by the next call.
-async fn relist(connection: Connection, jobs: Vec<(JobId, Vec<u8>)>) {
-    for (job, entry) in jobs {
-        // The notice of its exit may have come and gone while this lender was away.
-        let Ok(record) = serde_json::from_slice(&entry) else { continue };
-        let Ok(has_ended) = history::has_ended(&connection, &record).await else { continue };
-        if has_ended {
-            let _ = exits::announce_exit(connection.clone(), job).await;
-            continue;
-        }
-        let key = records::started_key(job);
-        let are_absent = [&key, &records::exit_key(job)].map(|key| Compare::version(key.as_str(), CompareOp::Equal, 0));
-        let put = TxnOp::put(key.as_str(), signed::sign(&connection.secret, &key, &entry), None);
-        if let Ok(mut client) = connection.client().await {
-            let _ = connection.bounded(client.txn(Txn::new().when(are_absent).and_then([put]))).await;
-        }
-    }
-    sleep(RETRY_PAUSE).await;
 }
 
 #[cfg(test)]

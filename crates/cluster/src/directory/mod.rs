@@ -12,6 +12,7 @@ mod connection;
 mod exits;
 mod history;
 mod holders;
+mod keeper;
 mod lease;
 mod local;
 mod members;
@@ -28,6 +29,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
+use farside_lender::reruns::Farewell;
 use farside_wire::{JobId, LenderId, Member, Secret};
 use tokio::runtime::Runtime;
 
@@ -45,7 +47,7 @@ pub use orders::{OrderWatch, Orders};
 pub use records::{
     Activity, BudgetAnswer, BudgetOrder, BudgetSize, Cancellation, JobRecord, Jobs, LenderRecord, Step, Witness,
 };
-use records::{Entries, Lenders, MARK};
+use records::{Dormant, Entries, Lenders, MARK};
 pub use text::{printable, whole_name};
 
 /// A call gets this long even after the [deadline](Directory::set_deadline), so that one try can be made in no time.
@@ -175,13 +177,61 @@ impl Directory {
         Ok(!records::entries(&self.connection.secret, &self.get(&records::exit_key(job))?).is_empty())
     }
 
-    /// Removes a job's entry, unless it has its lease again. If the job lives, its next lease brings the entry back.
-    pub fn forget_job(&self, job: JobId) -> Result<(), Error> {
+    /// Whether the job holds its lease.
+    pub fn has_lease(&self, job: JobId) -> Result<bool, Error> {
+        Ok(self.read::<JobRecord>(&records::job_key(job))?.is_some())
+    }
+
+    /// Moves a job's entry from the [list](Self::jobs) to the [dormant](Self::dormant_jobs) ones, unless it has its lease or has changed.
+    /// If the job lives, its next lease brings it back.
+    pub fn make_dormant(&self, job: &JobRecord) -> Result<(), Error> {
+        let (secret, started_key, key) =
+            (&self.connection.secret, records::started_key(job.id), records::dormant_key(job.id));
+        let dormant = Dormant { record: job.clone(), since: crate::host::unix_seconds() };
+        let value = signed::sign(secret, &key, &records::encode(&dormant));
+        let pairs = self.get(&started_key)?;
+        let is_the_same = records::decode(&records::entries(secret, &pairs), &started_key).as_ref() == Some(job);
+        let Some(pair) = pairs.first().filter(|_| is_the_same) else { return Ok(()) };
         self.wait_for(self.connection.call(async |client| {
-            let is_lapsed = Compare::version(records::job_key(job), CompareOp::Equal, 0);
-            let forget = Txn::new().when([is_lapsed]).and_then([TxnOp::delete(records::started_key(job), None)]);
-            client.txn(forget).await.map(drop)
+            let lease = client.lease_grant(records::DORMANT_TIME.as_secs().cast_signed(), None).await?.id();
+            let conditions = [
+                Compare::version(records::job_key(job.id), CompareOp::Equal, 0),
+                Compare::mod_revision(started_key.as_str(), CompareOp::Equal, pair.mod_revision()),
+            ];
+            let changes = [
+                TxnOp::put(key.as_str(), value.clone(), Some(PutOptions::new().with_lease(lease))),
+                TxnOp::delete(started_key.as_str(), None),
+            ];
+            client.txn(Txn::new().when(conditions).and_then(changes)).await.map(drop)
         }))
+    }
+
+    /// The jobs that were found without a lease, memory or agent, and are not known to have exited. Some may be among the [others](Self::jobs) again.
+    pub fn dormant_jobs(&self) -> Result<Vec<JobRecord>, Error> {
+        let entries = records::entries(&self.connection.secret, &self.get(records::DORMANT)?);
+        Ok(entries.keys().filter_map(|key| records::decode(&entries, key)).map(|it: Dormant| it.record).collect())
+    }
+
+    /// The entry of a job that has left the queue, dormant or not.
+    pub fn entry(&self, job: JobId) -> Result<Option<JobRecord>, Error> {
+        let started = self.read::<JobRecord>(&records::started_key(job))?;
+        let dormant = self.read::<Dormant>(&records::dormant_key(job))?.map(|it| it.record);
+        Ok(dormant.into_iter().chain(started).max_by_key(|record| record.generation))
+    }
+
+    /// Writes a job's entry for it, unless there is a later one or the job has exited.
+    pub fn list_again(&self, record: &JobRecord) -> Result<(), Error> {
+        self.wait_for(keeper::list_again(&self.connection, record))
+    }
+
+    /// Leaves a lender's last word to the reruns of the jobs whose witness it was.
+    pub fn note_farewell(&self, lender: LenderId, farewell: &Farewell) -> Result<(), Error> {
+        self.put(&records::farewell_key(lender), &records::encode(farewell), Some(records::FAREWELL_TIME))
+    }
+
+    /// That of a witness, if it has left in good order.
+    pub fn farewell(&self, witness: &Witness) -> Result<Option<Farewell>, Error> {
+        witness.lender.map_or(Ok(None), |lender| self.read(&records::farewell_key(lender)))
     }
 
     /// Writes a key that nobody reads. An etcd that is full still answers every read.
@@ -202,7 +252,7 @@ impl Directory {
 
     /// The order to end a job, if there is one.
     pub fn cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
-        self.read_order(&records::cancel_key(job))
+        self.read(&records::cancel_key(job))
     }
 
     /// The agent's answer: it will have killed the job when the order's grace is over.
@@ -212,10 +262,10 @@ impl Directory {
 
     /// The order that the job's agent has confirmed last.
     pub fn confirmed_cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
-        self.read_order(&records::obeyed_key(job))
+        self.read(&records::obeyed_key(job))
     }
 
-    fn read_order(&self, key: &str) -> Result<Option<Cancellation>, Error> {
+    fn read<T: serde::de::DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
         Ok(records::decode(&records::entries(&self.connection.secret, &self.get(key)?), key))
     }
 

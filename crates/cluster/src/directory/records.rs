@@ -9,7 +9,9 @@
 //! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
 //! | `departed/ADDRESS` | the [`LenderRecord`] of one that has left in good order | ten minutes |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
-//! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it has no lease and holds nothing |
+//! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it is dormant |
+//! | `jobs/dormant/ID` | [`Dormant`]: a job that has no lease, holds nothing and does not answer, for its rerun | until its exit, or 30 days |
+//! | `jobs/farewell/ID` | the [`Farewell`](farside_lender::reruns::Farewell) of a lender that has left in good order | 90 days |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/budget/ID/TURN-ORDER` | [`BudgetOrder`], under a key that sorts after those of the job's earlier orders | an hour |
@@ -27,6 +29,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use etcd_client::KeyValue;
+use farside_lender::reruns::Claim;
 use farside_wire::{JobId, LenderId, Member, Secret, unify_hosts};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -40,12 +43,20 @@ pub(crate) const DRAINS: &str = "/farside/1/lenders/draining/";
 pub(crate) const HOLDERS: &str = "/farside/1/lenders/holder/";
 pub(crate) const DEPARTED: &str = "/farside/1/departed/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
+pub(crate) const DORMANT: &str = "/farside/1/jobs/dormant/";
+pub(crate) const EXITED: &str = "/farside/1/jobs/exited/";
+pub(crate) const STARTED: &str = "/farside/1/jobs/started/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
 pub(crate) const HISTORY: &str = "/farside/1/history/";
 pub(crate) const SETTLING: &str = "/farside/1/settling";
 pub(crate) const TRIAL: &str = "/farside/1/trial";
 pub(crate) const QUOTAS: &str = "/farside/1/quotas/";
+
+/// For so long a job can be out of everybody's sight, and still be found by its rerun.
+pub(crate) const DORMANT_TIME: Duration = Duration::from_hours(30 * 24);
+/// A farewell outlasts the dormant entries that name its lender.
+pub(crate) const FAREWELL_TIME: Duration = DORMANT_TIME.saturating_mul(3);
 
 /// The value of a key that says all by being there.
 pub(crate) const MARK: &[u8] = b"true";
@@ -101,7 +112,7 @@ pub struct JobRecord {
     pub is_waiting: bool,
     /// Its entry in [`Jobs::places`], once it knows that. So it keeps its place when it has to register again.
     pub place: Option<i64>,
-    /// It waits for more than the present lenders have, so later jobs may pass it.
+    /// It waits for more than the present lenders have, or for the job that it replaces, so later jobs may pass it.
     #[serde(default)]
     pub stands_aside: bool,
     /// Its `--replaces`.
@@ -114,7 +125,7 @@ pub struct JobRecord {
     pub step: Option<Step>,
     /// Where lenders can find out whether it is suspended.
     pub agent_address: Option<SocketAddr>,
-    /// The hosts on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
+    /// The lenders on whose word it may run while it cannot hear etcd. Its rerun has to tell enough of them.
     #[serde(default)]
     pub witnesses: Vec<Witness>,
     /// Where its processes can be seen: see [`process_space`](crate::host::process_space).
@@ -122,17 +133,41 @@ pub struct JobRecord {
     /// Some of its processes lack the runtime, and would show no life if its helpers were killed.
     #[serde(default)]
     pub has_unseen_processes: bool,
+    /// Grows with each change to the witnesses, or to the last field.
+    #[serde(default)]
+    pub generation: u64,
 }
 
-/// One of a job's witnesses. It keeps its name if its lender returns at another address, and its address if it boots under another name.
+impl JobRecord {
+    /// What the entry says of unseen processes.
+    pub fn claim(&self) -> Claim {
+        Claim { generation: self.generation, has_unseen_processes: self.has_unseen_processes }
+    }
+}
+
+/// The entry of a job that does not [count](crate::jobs::list) any more.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Dormant {
+    pub record: JobRecord,
+    /// In seconds since 1970.
+    pub since: u64,
+}
+
+/// One of a job's [witnesses](crate::reruns::witnesses).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
-    /// As its lender has named it.
+    /// Its host.
     pub host: String,
-    /// That of its lender when the job began.
+    /// Where it listens.
     pub address: SocketAddr,
-    /// One of its lenders that ran when the entry was written, and so knows all that the job has told the witness since.
+    /// Its id. Entries of earlier releases may lack that.
     pub lender: Option<LenderId>,
+}
+
+impl From<&Member> for Witness {
+    fn from(lender: &Member) -> Self {
+        Self { host: lender.host.clone(), address: lender.address, lender: Some(lender.id) }
+    }
 }
 
 /// What a job has done between the last two looks at it.
@@ -237,7 +272,22 @@ pub(crate) fn job_key(job: JobId) -> String {
 }
 
 pub(crate) fn started_key(job: JobId) -> String {
-    format!("{JOBS}started/{job}")
+    format!("{STARTED}{job}")
+}
+
+pub(crate) fn dormant_key(job: JobId) -> String {
+    format!("{DORMANT}{job}")
+}
+
+pub(crate) fn farewell_key(lender: LenderId) -> String {
+    format!("{JOBS}farewell/{lender}")
+}
+
+/// The values under a `prefix` whose keys end with the ids of jobs.
+pub(crate) fn jobs_under<'a>(entries: &'a Entries, prefix: &'a str) -> impl Iterator<Item = (JobId, &'a Vec<u8>)> {
+    let under =
+        entries.range(prefix.to_owned()..).map_while(move |(key, value)| Some((key.strip_prefix(prefix)?, value)));
+    under.filter_map(|(id, value)| Some((JobId(u64::from_str_radix(id, 16).ok()?), value)))
 }
 
 pub(crate) fn cancel_key(job: JobId) -> String {
@@ -265,7 +315,7 @@ pub(crate) fn obeyed_key(job: JobId) -> String {
 }
 
 pub(crate) fn exit_key(job: JobId) -> String {
-    format!("{JOBS}exited/{job}")
+    format!("{EXITED}{job}")
 }
 
 pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
@@ -318,7 +368,7 @@ pub struct Jobs {
 /// The keys that notices of the exits of these jobs would have.
 pub(crate) fn exit_keys(job_entries: &[KeyValue]) -> Vec<String> {
     let ids = job_entries.iter().filter_map(|pair| Some(pair.key_str().ok()?.rsplit_once('/')?.1));
-    BTreeSet::from_iter(ids).into_iter().map(|id| format!("{JOBS}exited/{id}")).collect()
+    BTreeSet::from_iter(ids).into_iter().map(|id| format!("{EXITED}{id}")).collect()
 }
 
 /// The entries of jobs, and the notices of their exits.

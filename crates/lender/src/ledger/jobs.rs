@@ -51,6 +51,11 @@ impl<M> Ledger<M> {
         self.reclaimed.contains(&heap) || self.reclaimed.contains(&heap.job())
     }
 
+    /// Whether the job is among the latest to have ended, or has lost its memory.
+    pub fn has_ended(&self, job: JobId) -> bool {
+        self.was_reclaimed(job) || self.ended.contains(&job)
+    }
+
     /// Whether the job has said that it is about to end.
     pub fn has_said_goodbye(&self, job: JobId) -> bool {
         self.heaps_of(job).any(|(_, account)| account.has_said_goodbye)

@@ -5,19 +5,19 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use farside_wire::handshake::Role;
-use farside_wire::{JobId, LenderId, Member, Orders, Secret, control};
-use serde::de::DeserializeOwned;
+use farside_wire::{LenderId, Member, Orders, Secret, control};
 use serde::{Deserialize, Serialize};
 
 use crate::caretaker::{PATIENCE, RepairRequest, Stock};
 use crate::dial::dial;
 use crate::report::receive;
-use crate::reruns::Fate;
+use crate::reruns::{Answer, Question};
 use crate::state::{Absentee, State};
 
 /// The rest between a lender's calls, for each lender that there is and for at least ten.
@@ -36,45 +36,22 @@ pub(crate) enum Word {
     Lenders(Vec<Member>, bool),
     /// This is answered in kind.
     Probe(control::Padding),
-    /// From a job's agent or from its rerun. This is answered with a [`Fate`].
-    Fate {
-        job: JobId,
-        replaced_by: Option<String>,
-    },
-    /// Likewise. This is answered with whether anybody has said that the job has unseen processes.
-    Unseen {
-        job: JobId,
-        has_any: bool,
-    },
+    /// From a job's agent or from its rerun. This is answered with an [`Answer`], or with `None`.
+    Question(Question),
 }
 
-/// Asks a lender what it knows of a job's fate. A rerun gives its own name as `replaced_by`, and that is the answer from then on.
-pub fn exchange_fate(
-    lender: &Member,
+/// Asks a lender about a job. Another lender at its address does not count.
+pub fn ask(
+    lender: LenderId,
+    address: SocketAddr,
     secret: &Secret,
-    job: JobId,
-    replaced_by: Option<&str>,
+    question: Question,
     timeout: Duration,
-) -> io::Result<Fate> {
-    exchange(lender, secret, &Word::Fate { job, replaced_by: replaced_by.map(str::to_owned) }, timeout)
-}
-
-/// Asks a lender whether a job has had processes that show no life. The job's agent says that it `has_any`, if it cannot tell etcd.
-pub fn exchange_unseen(
-    lender: &Member,
-    secret: &Secret,
-    job: JobId,
-    has_any: bool,
-    timeout: Duration,
-) -> io::Result<bool> {
-    exchange(lender, secret, &Word::Unseen { job, has_any }, timeout)
-}
-
-fn exchange<T: DeserializeOwned>(lender: &Member, secret: &Secret, word: &Word, timeout: Duration) -> io::Result<T> {
-    let mut stream = dial(None, lender.id, lender.address, secret, Role::Caretaker, timeout)?;
-    stream.write_all(&control::encode(word))?;
+) -> io::Result<Answer> {
+    let mut stream = dial(None, lender, address, secret, Role::Caretaker, timeout)?;
+    stream.write_all(&control::encode(&Word::Question(question)))?;
     stream.flush()?;
-    receive(&mut stream, &mut Vec::new())
+    receive::<Option<Answer>>(&mut stream, &mut Vec::new())?.ok_or_else(|| io::Error::other("it is leaving"))
 }
 
 /// The thread ends soon after the lender.

@@ -337,15 +337,9 @@ impl Connection {
                 control::encode(&None::<Stock>)
             }
             Word::Probe(padding) => control::encode(&padding),
-            Word::Fate { job, replaced_by } => {
-                let has_account = turn.state.ledger.read().jobs().any(|it| it == job);
-                let mut replaced = turn.state.replaced.lock();
-                if let Some(by) = replaced_by {
-                    replaced.insert(job, by);
-                }
-                control::encode(&replaced.fate(job, has_account))
+            Word::Question(question) => {
+                control::encode(&turn.state.book.lock().answer(question, std::time::Instant::now()))
             }
-            Word::Unseen { job, has_any } => control::encode(&turn.state.replaced.lock().note_unseen(job, has_any)),
         };
         self.outbox.push(turn.buffers.copy(&answer));
         self.inbox.consume(frame_bytes);

@@ -14,7 +14,6 @@ use rustix::process::Signal;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::permit::Permit;
-use super::replacing;
 pub use super::standstill::Reason;
 use super::tree::{Audience, Locals};
 use crate::os::mark::Mark;
@@ -43,7 +42,7 @@ pub fn obey(
         let (mut obeyed, mut kill_at) = audience.cancellation().unzip();
         while kill_at.is_none_or(|at| now() < at) {
             watch.wait(POLL_INTERVAL);
-            let order = permit.revocation().cloned().or_else(|| watch.cancellation(job));
+            let order = permit.revocation().or_else(|| watch.cancellation(job));
             let Some(order) = order.filter(|order| obeyed.as_ref() != Some(order)) else { continue };
             audience.note_cancellation(order.clone(), kill_at.unwrap_or(now().saturating_add(order.grace)));
             confirm(&directory, &record, &order, &locals);
@@ -102,7 +101,9 @@ fn confirm(directory: &Arc<Directory>, job: &JobRecord, order: &Cancellation, lo
         let _ = directory.confirm_cancellation(job.id, &order);
         let reruns = [&job.name, &job.id.to_string()].map(|wanted| directory.reruns(wanted).unwrap_or_default());
         // One that has taken over the first process cannot outlive that.
-        for rerun in reruns.concat().iter().filter(|it| it.pid != job.pid && replacing::is_meant(&job, it)) {
+        for rerun in
+            reruns.concat().iter().filter(|it| it.pid != job.pid && farside_cluster::reruns::is_meant(&job, it))
+        {
             let mark = Mark::of(rerun.id);
             if mark.is_on(rerun.pid) {
                 locals.leave_out_rerun(mark);

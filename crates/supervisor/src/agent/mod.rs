@@ -3,7 +3,6 @@
 //! It is the gatekeeper's child, in another session than the job's, and holds none of the job's descriptors but its standard error. So it renews the lease while
 //! the job is stopped, the job's `wait` never sees it, and whatever kills the job leaves it to report the exit. If it dies, [another takes over](crate::gatekeeper::restart).
 
-pub(crate) mod accounts;
 pub mod budget;
 pub(crate) mod cancellation;
 pub(crate) mod cores;
@@ -38,7 +37,6 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::process::{PidfdGetfdFlags, pidfd_getfd};
 use serde::{Deserialize, Serialize};
 
-use self::accounts::Accounts;
 use self::budget::Budget;
 use self::cores::Cores;
 use self::freeing::Freer;
@@ -57,9 +55,11 @@ use farside_cluster::admission::listing::Listing;
 use farside_cluster::admission::{self, Turn, Waiter};
 
 use farside_cluster::bridge::Bridge;
+use farside_cluster::reruns::permit::Terms;
+use farside_cluster::reruns::witnesses;
 use farside_cluster::transient::{is_transient, transient};
 use farside_cluster::values::show_size;
-use farside_cluster::{cluster, host, liveness_probe, witnesses};
+use farside_cluster::{cluster, host, liveness_probe};
 
 /// What `farside run` asks of the agent. It goes over a socket, so the secret is on no command line.
 #[derive(Serialize, Deserialize)]
@@ -244,6 +244,7 @@ impl Agent {
         let JobRecord { id, pid, .. } = self.request.record;
         self.audience.add_process(pid, Arc::clone(process));
         let locals = Locals::new(self.audience.clone(), Mark::of(id), pages, self.checkpoint.clone());
+        let terms = pages.read::<Terms>(Key::Permit);
         let (listing, replaced) = if is_successor {
             // The gatekeeper keeps no copy of that, lest a reader wait for its end while the gatekeeper is stopped.
             self.audience.set_standard_error(
@@ -251,8 +252,9 @@ impl Agent {
                     .ok()
                     .filter(|file| pages.read(Key::StandardError) == Some(identity(file))),
             );
-            self.request.record.has_unseen_processes =
-                unseen::is_in_inner_job() || SharedJobState::map(&job_state)?.unseen.is_on_record();
+            if let Some(terms) = &terms {
+                terms.write_into(&mut self.request.record);
+            }
             (self.take_over(pages), Vec::new())
         } else {
             let standard_error = passing::receive(link)?;
@@ -262,16 +264,12 @@ impl Agent {
             self.directory.set_deadline(self.deadline);
             self.admit(link, process).inspect_err(|_| self.withdraw())?
         };
-        let (Request { record, settings, earlier_reruns, .. }, directory) = (&self.request, &self.directory);
-        let permit = &Permit::new(id, record.witnesses.clone(), settings.secret.clone(), self.audience.clone());
+        let (record, directory) = (&self.request.record, &self.directory);
+        let terms = terms.unwrap_or_else(|| Terms::of(record));
+        let permit =
+            &Permit::new(terms, &self.request, listing.clone(), self.audience.clone(), self.checkpoint.clone());
         self.permit = Some(Arc::clone(permit));
-        let mut vigil = Vigil::new(
-            listing.clone(),
-            Arc::clone(directory),
-            Arc::clone(permit),
-            earlier_reruns.clone(),
-            is_successor,
-        );
+        let mut vigil = Vigil::new(listing.clone(), Arc::clone(directory), Arc::clone(permit), is_successor);
         let cancelled = cancellation::obey(
             Arc::clone(directory),
             record,
@@ -321,14 +319,15 @@ impl Agent {
             job_state: tree.job_state(),
             listing: listing.clone(),
             locals: Arc::clone(&locals),
-            audience: self.audience.clone(),
-            secret: self.request.settings.secret.clone(),
+            permit: Arc::clone(permit),
         };
         recorder.start();
         let standstill = Standstill {
             permit: Arc::clone(permit),
             job_state: tree.job_state(),
+            job: id,
             first_pid: pid,
+            secret: self.request.settings.secret.clone(),
             unreachable_timeout: self.request.settings.unreachable_timeout,
             cancelled,
             locals,
@@ -379,7 +378,7 @@ impl Agent {
         self.listen(&members, None);
         let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
-        record.witnesses = witnesses::choose(&members);
+        record.witnesses = witnesses::choose(&members, &[], &permit::own_hosts(), &mut fastrand::Rng::new());
         record.has_unseen_processes = unseen::is_in_inner_job();
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
@@ -407,7 +406,9 @@ impl Agent {
         ensure!(!has_ended(process, Some(Duration::ZERO)), replacing::GONE);
         let (Request { record, settings, is_budget_pending, .. }, deadline) = (&mut self.request, self.deadline);
         let say = |line| _ = link.send(&Verdict::Waiting(line));
+        let began = Instant::now();
         let pause = |time| {
+            listing.edit(|record| record.stands_aside = began.elapsed() >= admission::STANDING_ASIDE_AFTER);
             ensure!(!has_ended(process, Some(time)), replacing::GONE);
             if deadline.is_some_and(|deadline| Instant::now() >= deadline + fencing::ENDING_TIME) {
                 return Err(transient(
@@ -417,6 +418,7 @@ impl Agent {
             vigil.check()
         };
         replacing::fence(replaced, record, (&self.directory, &settings.secret), pause, say)?;
+        listing.edit(|record| record.stands_aside = false);
         for old in replaced {
             self.freer.free_heap(old.id, &self.audience.members());
         }
@@ -538,9 +540,10 @@ impl Agent {
         let (job_state, watch) = (tree.job_state(), self.watch.clone());
         listing.publish_activity(job_state, self.watch.scraper(), move || watch.step(job_state));
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
+        let permit = self.permit.clone().expect("a job that was admitted has a permit");
         thread::spawn(move || {
             loop {
-                audience.set_members(members.next_change());
+                audience.set_members(members.next_change_noting(|leased| permit.set_members(leased)));
             }
         });
         if self.request.record.reserved_bytes > 0 {
@@ -559,15 +562,18 @@ impl Agent {
         });
         // The folder may be slow to read, and etcd may be down; neither is to wait for the other.
         let mending = thread::spawn(move || cores.mend());
-        let mut accounts = Accounts::new(self.request.record.id, self.request.settings.secret.clone());
+        let mut releasing = None;
         let status = tree.serve_the_rest(|is_in_the_way| {
             if is_in_the_way && self.request.record.reserved_bytes > 0 {
                 listing.edit(|record| record.reserved_bytes = 0);
                 self.request.record.reserved_bytes = 0;
                 self.checkpoint.write(Key::Admission, &self.request, &[]);
             }
-            if self.request.record.reserved_bytes == 0 {
-                accounts.keep_empty(self.audience.listed(), is_in_the_way);
+            // Whoever has read the job's old entry may have restored its reservation since the last time.
+            if is_in_the_way && releasing.as_ref().is_none_or(thread::JoinHandle::is_finished) {
+                let (job, secret) = (self.request.record.id, self.request.settings.secret.clone());
+                let lenders = self.audience.listed();
+                releasing = Some(thread::spawn(move || admission::release(job, lenders, &secret)));
             }
         });
         self.request.record.local_memory_bytes = job_state.highest_budget_bytes();

@@ -1,87 +1,104 @@
-//! A job's permit to run: it lasts for [`TERM`] from each question to which etcd or enough of its [`witnesses`] have answered that the job was not replaced.
+//! Drives the job's [permit](farside_cluster::reruns::permit): it has the clock, makes the calls, and publishes the terms.
 //!
 //! **Invariant:** a job without a permit [stands still](super::standstill), and a rerun [outwaits](super::fencing) the last one that
 //! can have been given. So the two never run side by side, unless the old job was frozen while it was out of reach.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farside_cluster::directory::{Cancellation, LEASE_TIME, Witness};
-use farside_lender::Fate;
-use farside_wire::{JobId, Secret};
+use farside_cluster::admission::listing::Listing;
+use farside_cluster::cluster::QUERY_TIMEOUT;
+use farside_cluster::directory::{Cancellation, JobRecord, printable};
+use farside_cluster::host;
+use farside_cluster::reruns::Plea;
+use farside_cluster::reruns::permit::{self, ASKING_PAUSE, Terms};
+use farside_lender::reruns::{Fate, Question};
+use farside_wire::{JobId, Member, Secret};
 
+use super::Request;
 use super::tree::Audience;
-use farside_cluster::cluster::{self, QUERY_TIMEOUT};
-use farside_cluster::witnesses;
-
-/// A renewal of the lease counts as an answer. So a job whose lease has lapsed has no permit from etcd.
-pub const TERM: Duration = LEASE_TIME;
-/// Lenders are asked once a permit is this old. While etcd answers, the lease is renewed sooner.
-const RENEWAL_AGE: Duration = Duration::from_secs(3);
-const RENEWAL_PAUSE: Duration = Duration::from_millis(500);
-// A silent lender draws each round out. Two rounds still fit in a term.
-const _: () = assert!(RENEWAL_AGE.as_secs() + 2 * QUERY_TIMEOUT.as_secs() < TERM.as_secs());
-/// One round asks so many lenders beside the witnesses, however large the cluster is.
-const MAX_OTHER_LENDERS: usize = 4;
+use crate::os::checkpoint::{Checkpoint, Key};
 
 pub struct Permit {
-    job: JobId,
+    machine: Mutex<permit::Permit>,
+    /// Tells of each answer.
+    answered: Condvar,
+    /// The lenders that hold their leases, once the agent watches those.
+    members: Mutex<Vec<Member>>,
+    own_hosts: Vec<String>,
+    earlier_reruns: Vec<JobId>,
     secret: Secret,
+    listing: Listing,
     audience: Audience,
-    /// When the question was asked whose answer has renewed it last.
-    renewed_at: Mutex<Option<Instant>>,
-    /// As the job's entry names them.
-    witnesses: Vec<Witness>,
-    /// The order of the job's rerun, once that has been heard of.
-    revocation: OnceLock<Cancellation>,
+    checkpoint: Checkpoint,
     /// The job has no process left.
     is_surrendered: AtomicBool,
 }
 
+/// The names under which a lender on this machine may be listed.
+pub fn own_hosts() -> Vec<String> {
+    std::iter::once(host::name()).chain(host::boot_name()).collect()
+}
+
 impl Permit {
     /// It is not valid until it is renewed.
-    pub fn new(job: JobId, witnesses: Vec<Witness>, secret: Secret, audience: Audience) -> Arc<Self> {
+    pub fn new(
+        terms: Terms,
+        request: &Request,
+        listing: Listing,
+        audience: Audience,
+        checkpoint: Checkpoint,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            job,
-            secret,
+            machine: Mutex::new(permit::Permit::new(terms, fastrand::Rng::new())),
+            answered: Condvar::new(),
+            members: Mutex::default(),
+            own_hosts: own_hosts(),
+            earlier_reruns: request.earlier_reruns.clone(),
+            secret: request.settings.secret.clone(),
+            listing,
             audience,
-            renewed_at: Mutex::new(None),
-            witnesses,
-            revocation: OnceLock::new(),
+            checkpoint,
             is_surrendered: AtomicBool::new(false),
         })
     }
 
+    fn machine(&self) -> MutexGuard<'_, permit::Permit> {
+        self.machine.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Reads or changes the state, and publishes any new terms. The caller must not hold the listing.
+    pub fn with<T>(&self, action: impl FnOnce(&mut permit::Permit) -> T) -> T {
+        let mut machine = self.machine();
+        let before = machine.terms().clone();
+        let outcome = action(&mut machine);
+        if *machine.terms() != before {
+            // The next agent must know of any list that a rerun can read.
+            self.checkpoint.write(Key::Permit, machine.terms(), &[]);
+            self.listing.edit(|record| machine.terms().write_into(record));
+        }
+        outcome
+    }
+
     pub fn is_valid(&self) -> bool {
-        self.age() < TERM
+        !self.rest().is_zero()
     }
 
     /// For how much longer it is valid.
     pub fn rest(&self) -> Duration {
-        TERM.saturating_sub(self.age())
+        self.machine().rest(Instant::now())
     }
 
-    fn age(&self) -> Duration {
-        self.renewed_at.lock().unwrap_or_else(PoisonError::into_inner).map_or(Duration::MAX, |at| at.elapsed())
+    pub fn fate(&self) -> Option<Fate> {
+        self.machine().fate().cloned()
     }
 
-    /// Call it when a question that was asked at `asked_at` has shown that the job was not replaced.
-    pub fn renew(&self, asked_at: Instant) {
-        if self.revocation().is_none() {
-            let mut renewed_at = self.renewed_at.lock().unwrap_or_else(PoisonError::into_inner);
-            *renewed_at = renewed_at.max(Some(asked_at));
-        }
-    }
-
-    /// Call it when the job is found to have been replaced. The permit is never renewed again.
-    pub fn revoke(&self, by: String) {
-        let _ = self.revocation.set(Cancellation { by, grace: Duration::ZERO });
-    }
-
-    pub fn revocation(&self) -> Option<&Cancellation> {
-        self.revocation.get()
+    /// The order of the job's rerun, once that has been heard of.
+    pub fn revocation(&self) -> Option<Cancellation> {
+        let Fate::Replaced(by) = self.fate()? else { return None };
+        Some(Cancellation { by: printable(&by), grace: Duration::ZERO })
     }
 
     /// Call it when the job has ended. Its agent may stay for long, to report that.
@@ -93,41 +110,51 @@ impl Permit {
         self.is_surrendered.load(SeqCst)
     }
 
+    pub fn set_members(&self, members: Vec<Member>) {
+        *self.members.lock().unwrap_or_else(PoisonError::into_inner) = members;
+    }
+
+    /// Has the witnesses follow those members.
+    pub fn follow_members(&self) {
+        let members = self.members.lock().unwrap_or_else(PoisonError::into_inner);
+        self.with(|permit| permit.follow(&members, &self.own_hosts, Instant::now()));
+    }
+
+    /// What to ask etcd, with the job's entry as it is now.
+    pub fn plea(&self) -> Plea {
+        let record = JobRecord { activity: None, step: None, budget_answers: Vec::new(), ..self.listing.record() };
+        Plea { record, earlier_reruns: self.earlier_reruns.clone() }
+    }
+
     /// Starts the thread that asks the lenders whenever etcd is late.
     pub fn renew_at_lenders(self: Arc<Self>) {
         thread::spawn(move || {
-            while self.revocation().is_none() && !self.is_surrendered() {
-                if self.age() >= RENEWAL_AGE {
-                    self.ask_lenders(QUERY_TIMEOUT);
+            while !self.is_surrendered() {
+                if self.machine().is_due(Instant::now()) {
+                    self.ask_lenders(Duration::ZERO);
                 }
-                thread::sleep(RENEWAL_PAUSE);
+                thread::sleep(ASKING_PAUSE);
             }
         });
     }
 
-    /// Asks some lenders, and revokes or renews the permit by their answers. One that knows of a rerun outweighs all others.
-    pub fn ask_lenders(&self, timeout: Duration) {
-        let (mut lenders, mut others): (Vec<_>, Vec<_>) =
-            self.audience.members().into_iter().partition(|lender| witnesses::of(lender, &self.witnesses).is_some());
-        fastrand::shuffle(&mut others);
-        lenders.extend(others.into_iter().take(MAX_OTHER_LENDERS));
-
-        // While the job was away it may have been struck off the list, and then its rerun has told nobody.
-        let (asked_at, mut has_stayed_listed) = (Instant::now(), self.is_valid());
-        let ask = |lender: &_| farside_lender::exchange_fate(lender, &self.secret, self.job, None, timeout);
-        let mut answering = Vec::new();
-        for (lender, answer) in lenders.iter().zip(cluster::ask_all(lenders.iter(), ask)) {
-            match answer {
-                Ok(Fate::Replaced(by)) => self.revoke(farside_cluster::directory::printable(&by)),
-                Ok(fate) => {
-                    has_stayed_listed |= fate == Fate::Kept;
-                    answering.push(lender);
-                }
-                Err(_) => {}
+    /// Asks some lenders, each on a thread of its own. It waits no longer than `patience` for their answers, and later ones count too.
+    pub fn ask_lenders(self: &Arc<Self>, patience: Duration) {
+        let (known, plea) = (self.audience.members(), self.plea());
+        let (job, plea) = (plea.record.id, serde_json::to_string(&plea).ok());
+        let calls = self.machine().calls(&known, Instant::now());
+        for call in calls {
+            let question = Question::MayRun { job, claim: call.claim, plea: plea.clone().filter(|_| call.has_plea) };
+            let permit = Arc::clone(self);
+            let ask = move || {
+                let answer = farside_lender::ask(call.lender, call.address, &permit.secret, question, QUERY_TIMEOUT);
+                permit.with(|permit| permit.hear(call, answer.ok()));
+                permit.answered.notify_all();
+            };
+            if thread::Builder::new().spawn(ask).is_err() {
+                self.machine().hear(call, None);
             }
         }
-        if has_stayed_listed && witnesses::are_enough(answering, &self.witnesses) {
-            self.renew(asked_at);
-        }
+        drop(self.answered.wait_timeout_while(self.machine(), patience, |machine| machine.is_calling()));
     }
 }

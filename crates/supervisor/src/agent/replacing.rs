@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_UNREACHABLE;
-use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_TIME, printable};
+use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, Jobs, LEASE_TIME};
+use farside_cluster::reruns::{canceller, is_meant, is_named};
 use farside_launch::SharedJobState;
+use farside_lender::reruns::Fate;
 use farside_wire::{JobId, Member, Secret};
 
-use super::fencing::Fence;
+use super::fencing::Fencing;
 use super::permit::Permit;
 use super::reach;
 use crate::os::processes::has_ended;
-use farside_cluster::admission::listing::Listing;
+use farside_cluster::admission::{LONGEST_SETTLING, listing::Listing};
 use farside_cluster::{cluster, jobs};
 
 const VIGIL_PERIOD: Duration = Duration::from_millis(250);
@@ -49,7 +51,9 @@ pub fn await_entries(
         let holders = reports.iter().filter(|_| began.elapsed() < jobs::RELISTING_TIME).flat_map(|it| &it.holders);
         let known = reports.iter().flat_map(|it| &it.connected).chain(holders).copied();
         let is_behind = directory.jobs().and_then(|listed| jobs::is_any_unlisted(known, &jobs::all(listed), directory));
-        if !is_behind.map_err(cluster::with_cure)? {
+        // Lenders also write back the entries of jobs that have no account, as soon as etcd has returned.
+        let is_settling = began.elapsed() < LONGEST_SETTLING && directory.is_settling().map_err(cluster::with_cure)?;
+        if !is_behind.map_err(cluster::with_cure)? && !is_settling {
             return Ok(());
         } else if pause == LONGEST_PAUSE / 2 {
             say("waiting for etcd to list a job that lenders know, as --replaces may mean that one".to_owned());
@@ -66,7 +70,7 @@ pub fn find(new: &mut JobRecord, directory: &Directory, say: impl Fn(String)) ->
     if new.replaces.is_none() {
         return Ok(Vec::new());
     }
-    let mut old = jobs::all(directory.jobs()?);
+    let mut old = jobs::all(jobs::with_dormant(directory)?);
     for job in old.extract_if(.., |job| !is_meant(job, new)).filter(|job| is_named(job, new)) {
         say(format!("--replaces leaves the job {} alone, as it has another owner or account ({})", job.id, job.owner));
     }
@@ -89,28 +93,7 @@ pub fn add_rivals(old: &mut Vec<JobRecord>, new: &JobRecord, directory: &Directo
     Ok(())
 }
 
-/// Whether `new` names the `job`, by its id or its name, and has the same owner.
-pub fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
-    is_named(job, new)
-        && printable(&job.owner) == printable(&new.owner)
-        && job
-            .account
-            .as_ref()
-            .zip(new.account.as_ref())
-            .is_none_or(|(old, new)| farside_cluster::host::is_same_account(old, new))
-}
-
-fn is_named(job: &JobRecord, new: &JobRecord) -> bool {
-    new.replaces
-        .as_deref()
-        .is_some_and(|wanted| job.id.to_string() == wanted || printable(&job.name) == printable(wanted))
-}
-
-fn canceller(new: &JobRecord) -> String {
-    format!("`farside run --replaces` on {}", new.host)
-}
-
-/// Ends the `old` jobs, and [waits](Fence::wait) until none of them can run any more.
+/// Ends the `old` jobs, and [waits](Fencing::wait) until none of them can run any more.
 pub fn fence(
     old: &[JobRecord],
     new: &JobRecord,
@@ -119,7 +102,7 @@ pub fn fence(
     say: impl Fn(String),
 ) -> anyhow::Result<()> {
     let order = Cancellation { by: canceller(new), grace: Duration::ZERO };
-    let fences = old.iter().map(|job| Fence::raise(job, new.id, &order, directory, secret));
+    let fences = old.iter().map(|job| Fencing::begin(job, new.id, &order, directory, secret));
     for fence in fences.collect::<Result<Vec<_>, _>>().map_err(cluster::with_cure)? {
         fence.wait(&mut pause, &say)?;
     }
@@ -137,30 +120,16 @@ pub struct Vigil {
     listing: Listing,
     directory: Arc<Directory>,
     permit: Arc<Permit>,
-    earlier_reruns: Vec<JobId>,
     checked_at: Instant,
     is_in_doubt: bool,
-}
-
-enum Fate {
-    /// By whom.
-    Replaced(String),
-    /// It has been taken for dead, so the lenders have dropped its heaps.
-    Forgotten,
 }
 
 const FORGOTTEN: &str =
     "this job was given up for dead while it was silent, and the lenders have taken its memory back";
 
 impl Vigil {
-    pub fn new(
-        listing: Listing,
-        directory: Arc<Directory>,
-        permit: Arc<Permit>,
-        earlier_reruns: Vec<JobId>,
-        is_in_doubt: bool,
-    ) -> Self {
-        let vigil = Self { listing, directory, permit, earlier_reruns, checked_at: Instant::now(), is_in_doubt };
+    pub fn new(listing: Listing, directory: Arc<Directory>, permit: Arc<Permit>, is_in_doubt: bool) -> Self {
+        let vigil = Self { listing, directory, permit, checked_at: Instant::now(), is_in_doubt };
         vigil.renew_by_lease();
         vigil
     }
@@ -184,10 +153,12 @@ impl Vigil {
         std::thread::spawn(move || {
             while !self.permit.is_surrendered() {
                 match self.look() {
-                    Some(Fate::Replaced(by)) => return self.permit.revoke(by),
+                    Some(Fate::Replaced(_)) => return,
                     // A job that has ended posts the notice of its exit itself.
                     Some(Fate::Forgotten) if job_state.is_closed() => {}
                     Some(Fate::Forgotten) => _ = job_state.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
+                    // Just after an outage, lenders that live may still be missing.
+                    None if self.listing.lock().is_settled() => self.permit.follow_members(),
                     None => {}
                 }
                 std::thread::sleep(VIGIL_PERIOD);
@@ -198,53 +169,39 @@ impl Vigil {
     fn look(&mut self) -> Option<Fate> {
         let has_slept = std::mem::replace(&mut self.checked_at, Instant::now()).elapsed() >= LEASE_TIME / 2;
         self.is_in_doubt |= has_slept || !self.listing.lock().is_settled();
-        if !self.is_in_doubt {
-            self.renew_by_lease();
-            return None;
+        self.renew_by_lease();
+        if self.is_in_doubt || self.permit.with(|permit| permit.is_changing()) {
+            // It is tried again at the next look.
+            let _ = self.ask_directory();
         }
-        if let Some(fate) = self.fate().ok()? {
-            return Some(fate);
-        }
-        // A rerun may have come and gone meanwhile, and etcd may have lost its data since.
-        if !self.permit.is_valid() {
-            self.permit.ask_lenders(SECOND_OPINION_TIME);
-        }
-        self.permit.renew(self.checked_at);
-        self.is_in_doubt = false;
-        self.permit.revocation().map(|order| Fate::Replaced(order.by.clone()))
+        self.permit.fate()
     }
 
     /// No rerun starts while the job holds its lease. But one may have, before a new lease or a new agent.
     fn renew_by_lease(&self) {
         let listing = self.listing.lock();
-        if let Some(renewed_at) = listing.renewed_at().filter(|_| listing.is_settled() && !self.is_in_doubt) {
-            self.permit.renew(renewed_at);
+        let renewed_at = listing.renewed_at().filter(|_| listing.is_settled() && !self.is_in_doubt);
+        drop(listing);
+        if let Some(renewed_at) = renewed_at {
+            self.permit.with(|permit| permit.hear_directory(renewed_at, None));
         }
     }
 
-    fn fate(&self) -> Result<Option<Fate>, Error> {
-        let own = self.listing.record();
-        // An etcd that has been restored or emptied lacks this job's own word.
-        if let Some(name) = &own.replaces
-            && !self
-                .directory
-                .reruns(name)?
-                .iter()
-                .any(|it| it.owner == own.owner && it.submitted_at >= own.submitted_at)
-        {
-            // A full etcd must not keep the job from its fate.
-            let _ = self.directory.note_rerun(&own);
+    fn ask_directory(&mut self) -> Result<(), Error> {
+        // The entry comes first: a rerun whose order is not found below will read this one, or a later.
+        let listing = self.listing.lock();
+        let generation = matches!(listing.outcome(), Some(Ok(()))).then(|| listing.record().generation);
+        drop(listing);
+        if let Some(fate) = self.permit.plea().fate(&self.directory)? {
+            self.permit.with(|permit| permit.revoke(fate));
+            return Ok(());
         }
-        // A rival that started at the same time has left no note that counts.
-        if let Some(order) = self.directory.cancellation(own.id)?.filter(|order| order.grace.is_zero()) {
-            return Ok(Some(Fate::Replaced(order.by)));
+        // A rerun may have come and gone meanwhile, and etcd may have lost its data since.
+        if !self.permit.is_valid() {
+            self.permit.ask_lenders(SECOND_OPINION_TIME);
         }
-        let reruns = [self.directory.reruns(&own.name)?, self.directory.reruns(&own.id.to_string())?].concat();
-        // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.
-        let is_later = |new: &JobRecord| !self.earlier_reruns.contains(&new.id) && new.submitted_at >= own.submitted_at;
-        Ok(match reruns.iter().find(|new| new.id != own.id && is_later(new) && is_meant(&own, new)) {
-            Some(new) => Some(Fate::Replaced(canceller(new))),
-            None => self.directory.has_exited(own.id)?.then_some(Fate::Forgotten),
-        })
+        self.permit.with(|permit| permit.hear_directory(self.checked_at, generation));
+        self.is_in_doubt = false;
+        Ok(())
     }
 }

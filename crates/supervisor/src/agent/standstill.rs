@@ -1,23 +1,27 @@
 //! Stops a job's processes for as long as it has no [permit](super::permit), since a rerun may then have taken its place.
 //!
 //! Each is held in two ways. A tracer's hold outlasts anybody's `SIGCONT`, is hidden from the parent, and works on a container's
-//! first process. `SIGSTOP` outlasts the agent, and needs no right to trace.
+//! first process. `SIGSTOP` outlasts the agent, and needs no right to trace. It goes to a thread, so that anybody else's, which goes to
+//! the process, can be told from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use farside_abi::EXIT_UNREACHABLE;
+use farside_cluster::cluster;
+use farside_cluster::reruns::permit::TERM;
 use farside_launch::SharedJobState;
+use farside_wire::{JobId, Secret};
 use rustix::process::Signal;
 
 use super::permit::Permit;
 use super::tree::{Audience, Locals};
 use super::watch::Watch;
 use super::watch::stopping::state;
-use super::watch::tracing::{next_stop, thread_file, threads, trace};
+use super::watch::tracing::{is_runtimes, next_stop, thread_file, threads, trace};
 use crate::os::checkpoint::{Checkpoint, Key};
 use crate::os::family;
 
@@ -27,16 +31,22 @@ const MAX_LOOKS: u32 = 4;
 /// The longest that a job runs on without a permit, if its agent has a core.
 pub const MAX_DELAY: Duration = PERIOD.saturating_mul(MAX_LOOKS);
 
-const STANDING: &str = "this job hears neither etcd nor a lender, so a rerun could replace it. It stands still until it hears that none has";
+/// Between two looks at whether the data of a job that stands still is in reach.
+const REACH_PERIOD: Duration = Duration::from_secs(5);
+
+const STANDING: &str = "this job hears neither etcd nor enough lenders, so a rerun could replace it. It stands still until it hears that none has";
 const GOING_ON: &str = "this job has not been replaced, and goes on";
 
 /// Why the job is to end, once it has been told.
 pub type Reason = Arc<OnceLock<String>>;
 
+#[derive(Clone)]
 pub struct Standstill {
     pub permit: Arc<Permit>,
     pub job_state: &'static SharedJobState,
+    pub job: JobId,
     pub first_pid: u32,
+    pub secret: Secret,
     pub unreachable_timeout: Duration,
     pub cancelled: Reason,
     pub locals: Arc<Locals>,
@@ -57,11 +67,21 @@ impl Standstill {
     /// Starts the thread. `inherited` has the processes that an earlier agent has left stopped.
     pub fn enforce(self, mut inherited: Option<Vec<u32>>) {
         thread::spawn(move || {
-            let mut looks = 0;
+            let (mut looks, mut earlier_work) = (0, None);
             while !self.is_job_ending() {
                 self.job_state.set_permit(self.permit.rest());
                 looks = if self.permit.is_valid() { 0 } else { looks + 1 };
+                if self.permit.rest() > TERM / 2 {
+                    earlier_work = None;
+                } else if earlier_work.is_none() {
+                    earlier_work = Some(self.work());
+                }
                 if looks >= MAX_LOOKS || inherited.is_some() {
+                    // A program that sleeps needs no data, and outlives any outage. What an earlier agent has seen of it is lost.
+                    let has_worked = earlier_work.take().is_some_and(|work| work != self.work());
+                    if has_worked || self.watch.stalled_since().is_some() {
+                        self.bound_by_the_timeout();
+                    }
                     // A tracer lets go as its thread ends.
                     thread::scope(|scope| _ = scope.spawn(|| self.hold(inherited.take())));
                 }
@@ -77,8 +97,6 @@ impl Standstill {
 
     /// Keeps the job stopped until it has a permit again, or is to end.
     fn hold(&self, inherited: Option<Vec<u32>>) {
-        // A read waits only so long, and a stopped process cannot count that time itself.
-        let deadline = self.watch.stalled_since().and_then(|since| since.checked_add(self.unreachable_timeout));
         if inherited.is_none() && self.permit.revocation().is_none() {
             self.audience.print(format!("farside: {STANDING}\n"));
         }
@@ -98,14 +116,12 @@ impl Standstill {
             if is_to_die {
                 return held.kill();
             }
-            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-                self.give_up();
-            }
         }
         self.audience.print(format!("farside: {GOING_ON}\n"));
         // Children first, so that no parent finds one stopped.
-        held.stopped.reverse();
-        family::signal(&held.stopped, Signal::CONT);
+        for &pid in held.stopped.iter().rev() {
+            go_on(pid);
+        }
         self.checkpoint.erase(Key::Standstill);
     }
 
@@ -126,11 +142,53 @@ impl Standstill {
             for &pid in &all {
                 held.trace(pid);
             }
-            family::signal(&held.stopped, Signal::STOP);
+            for &pid in &held.stopped {
+                stop(pid);
+            }
             if new.is_empty() && held.traced.len() == traced_before {
                 return;
             }
         }
+    }
+
+    /// How often the programs' own threads have had a core, and for how long.
+    fn work(&self) -> Vec<Vec<u8>> {
+        let of_process = |pid| {
+            let own = threads(pid).filter(move |&id| !is_runtimes(pid, id));
+            own.map(move |id| thread_file(pid, id, "schedstat"))
+        };
+        self.locals.living().into_iter().flat_map(of_process).collect()
+    }
+
+    /// Starts a thread that ends the job once some of its data has been out of reach for `--unreachable-timeout`. A stopped process cannot count that time itself.
+    fn bound_by_the_timeout(&self) {
+        let this = self.clone();
+        thread::spawn(move || {
+            // The job was last answered a term ago. A wait from before that may have been one without a limit.
+            let (mut in_reach_at, mut looked_at) = (Instant::now() - TERM, None::<Instant>);
+            while !this.permit.is_valid() && !this.is_job_ending() {
+                let is_overdue = in_reach_at.elapsed() >= this.unreachable_timeout;
+                if looked_at.is_none_or(|at| is_overdue || at.elapsed() >= REACH_PERIOD) {
+                    if this.is_data_in_reach() {
+                        in_reach_at = Instant::now();
+                    } else if is_overdue && !this.permit.is_valid() {
+                        return this.give_up();
+                    }
+                    looked_at = Some(Instant::now());
+                }
+                thread::sleep(PERIOD);
+            }
+        });
+    }
+
+    /// Whether the lenders that answer have a copy of each of the job's slabs.
+    fn is_data_in_reach(&self) -> bool {
+        let granted_bytes = self.job_state.granted_bytes();
+        let lenders = if granted_bytes > 0 { self.audience.members() } else { Vec::new() };
+        let reports = cluster::query_all(lenders.iter(), &self.secret).into_iter().flatten();
+        let copies = reports.flat_map(|report| report.copies).filter(|copy| copy.job.job() == self.job);
+        let slabs = BTreeMap::from_iter(copies.map(|copy| ((copy.job, copy.slab), copy.bytes)));
+        slabs.values().sum::<u64>() >= granted_bytes
     }
 
     fn give_up(&self) {
@@ -167,14 +225,35 @@ impl Held {
     }
 }
 
-/// Whether a `SIGINT` or a `SIGTERM` waits for a process, which does not ignore it. Its sender would otherwise wait in vain.
+fn stop(pid: u32) {
+    if let Some(id) = threads(pid).find(|&id| state(pid, id) != Some(b'Z')) {
+        // SAFETY: it takes only integers.
+        unsafe { libc::syscall(libc::SYS_tgkill, pid, id, libc::SIGSTOP) };
+    }
+}
+
+/// Continues a process, unless somebody has stopped it meanwhile. `SIGCONT` discards the signals that ask it to stop, so those are sent again.
+fn go_on(pid: u32) {
+    let asked = [Signal::STOP, Signal::TSTP, Signal::TTIN, Signal::TTOU].map(|it| is_pending(pid, it).then_some(it));
+    if asked[0].is_none() {
+        for signal in std::iter::once(Signal::CONT).chain(asked.into_iter().flatten()) {
+            family::signal(&[pid], signal);
+        }
+    }
+}
+
+/// Whether a `SIGINT` or a `SIGTERM` waits for a process. Its sender would otherwise wait in vain.
 fn is_asked_to_end(pid: u32) -> bool {
-    const ENDING: u64 = 1 << (libc::SIGINT - 1) | 1 << (libc::SIGTERM - 1);
+    is_pending(pid, Signal::INT) || is_pending(pid, Signal::TERM)
+}
+
+/// Whether a signal that was sent to the whole process waits there, and is not ignored.
+fn is_pending(pid: u32, signal: Signal) -> bool {
     let status = thread_file(pid, pid.cast_signed(), "status");
     let status = String::from_utf8_lossy(&status);
     let [pending, ignored] = ["ShdPnd:", "SigIgn:"].map(|key| {
         let mask = status.lines().find_map(|line| line.strip_prefix(key));
         mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or(0)
     });
-    pending & !ignored & ENDING != 0
+    pending & !ignored & 1 << (signal.as_raw() - 1) != 0
 }

@@ -7,12 +7,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farside_cluster::admission::listing::Listing;
-use farside_cluster::cluster::QUERY_TIMEOUT;
-use farside_cluster::witnesses;
+use farside_cluster::reruns::permit::ASKING_PAUSE;
 use farside_launch::{SharedJobState, Unseen};
-use farside_wire::Secret;
 
-use super::tree::{Audience, Locals};
+use super::permit::Permit;
+use super::tree::Locals;
 
 /// Between two looks at the job's processes.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -28,8 +27,7 @@ pub struct Recorder {
     pub job_state: &'static SharedJobState,
     pub listing: Listing,
     pub locals: Arc<Locals>,
-    pub audience: Audience,
-    pub secret: Secret,
+    pub permit: Arc<Permit>,
 }
 
 impl Recorder {
@@ -40,6 +38,8 @@ impl Recorder {
         }
         let unseen: &Unseen = &self.job_state.unseen;
         unseen.begin_hearing();
+        // An earlier agent may have died between the two steps of a change.
+        self.permit.with(|permit| permit.set_unseen(unseen.is_on_record()));
         thread::spawn(move || {
             let mut before = Vec::new();
             loop {
@@ -53,12 +53,10 @@ impl Recorder {
                     self.put_on_record();
                     continue;
                 }
-                let members = self.audience.listed();
-                self.listing.edit(|record| witnesses::follow(&members, &mut record.witnesses));
                 let found = if self.job_state.has_spawned() { self.locals.without_runtime() } else { Vec::new() };
                 if unseen.is_on_record() {
                     if found.is_empty() && unseen.withdraw(starts) {
-                        self.listing.edit(|record| record.has_unseen_processes = false);
+                        self.permit.with(|permit| permit.set_unseen(false));
                     }
                 } else if found.iter().any(|pid| before.contains(pid)) {
                     // Nobody has announced it, as if its runtime could not join. But each program lacks one while it is loaded.
@@ -70,24 +68,16 @@ impl Recorder {
     }
 
     fn put_on_record(&self) {
-        self.listing.edit(|record| record.has_unseen_processes = true);
-        let tell_witnesses = || {
-            let (known, listed) = (self.audience.members(), self.audience.listed());
-            witnesses::tell_of_unseen_processes(&self.listing.record(), &known, &listed, &self.secret)
-        };
-        while !self.is_in_etcd() && !tell_witnesses() {}
-        self.job_state.unseen.confirm();
-    }
-
-    /// Waits a while for the entry to be written.
-    fn is_in_etcd(&self) -> bool {
-        let began = Instant::now();
-        while !matches!(self.listing.lock().outcome(), Some(Ok(()))) {
-            if began.elapsed() > QUERY_TIMEOUT {
-                return false;
+        let generation = self.permit.with(|permit| permit.set_unseen(true));
+        let is_in_etcd = || matches!(self.listing.lock().outcome(), Some(Ok(())));
+        let mut asked_at = Instant::now();
+        while !is_in_etcd() && !self.permit.with(|permit| permit.is_on_record(generation)) {
+            if asked_at.elapsed() >= ASKING_PAUSE {
+                asked_at = Instant::now();
+                self.permit.ask_lenders(Duration::ZERO);
             }
             thread::sleep(WRITE_PAUSE);
         }
-        true
+        self.job_state.unseen.confirm();
     }
 }

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use farside_cluster::cluster::{self, QUERY_TIMEOUT};
 use farside_cluster::directory::{Cluster, Directory, JobRecord};
 use farside_launch::{ProcessSlot, SharedJobState};
+use farside_lender::reruns::{Claim, Question};
 use farside_wire::{JobId, Member, Secret};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
@@ -27,6 +28,8 @@ use crate::os::processes::{await_any, handle_of, has_ended};
 const PERIOD: Duration = Duration::from_millis(250);
 /// A working agent has mostly seen to a process's end within this time.
 const HEAD_START: Duration = Duration::from_millis(50);
+/// Between two looks for a rerun's order, while the agent is stopped.
+const ORDERS_PERIOD: Duration = Duration::from_secs(3);
 /// An answer is withdrawn after this long, lest a later question get it.
 const ANSWER_LIFE: Duration = Duration::from_secs(5);
 
@@ -76,12 +79,37 @@ impl Fallback {
     /// Tells the lenders that the job may run on and show no life.
     pub fn warn_of_unseen_processes(&self) {
         let lenders = self.lenders().unwrap_or_default();
-        let tell = |lender: &_| farside_lender::exchange_unseen(lender, &self.secret, self.job, true, QUERY_TIMEOUT);
+        // No agent is left to take it back.
+        let claim = Claim { generation: u64::MAX, has_unseen_processes: true };
+        let question = Question::MayRun { job: self.job, claim, plea: None };
+        let tell = |it: &Member| farside_lender::ask(it.id, it.address, &self.secret, question.clone(), QUERY_TIMEOUT);
         cluster::ask_all(lenders.iter(), tell);
     }
 
     fn lenders(&self) -> Option<Vec<Member>> {
-        Directory::new(self.cluster.clone(), self.secret.clone()).ok()?.members().ok()
+        self.directory()?.members().ok()
+    }
+
+    fn directory(&self) -> Option<Directory> {
+        Directory::new(self.cluster.clone(), self.secret.clone()).ok()
+    }
+
+    /// Continues the agent if it is stopped by itself, and a rerun waits for the job's end. A job that is suspended with it stays so.
+    fn rouse_agent_for_a_rerun(&self, is_first_alive: bool) {
+        let agent = || self.agent.lock().unwrap_or_else(PoisonError::into_inner);
+        let slots = self.job_state.slots.iter().map(|slot| slot.pid.load(SeqCst));
+        let mut processes = slots.chain(is_first_alive.then_some(self.pid));
+        let is_stopped = agent().as_ref().is_some_and(|(pid, _)| stopping::is_stopped(*pid));
+        let runs = |pid: u32| matches!(stopping::state(pid, pid.cast_signed()), Some(b'R' | b'S' | b'D'));
+        if !is_stopped || !processes.any(runs) {
+            return;
+        }
+        let order = self.directory().and_then(|directory| directory.cancellation(self.job).ok()?);
+        if order.is_some_and(|order| order.grace.is_zero())
+            && let Some((_, agent)) = &*agent()
+        {
+            let _ = pidfd_send_signal(agent, Signal::CONT);
+        }
     }
 
     /// Continues the agent if the job is to end, or if a process cannot stop or start a program without it. `was_stuck` says the latter of the last look.
@@ -99,7 +127,7 @@ impl Fallback {
 fn serve(fallback: &Fallback, job_state: &SharedJobState) {
     let freer = Freer::new(fallback.secret.clone(), Checkpoint::default());
     let (mut freed, mut answered_at, mut was_stuck) = (BTreeSet::new(), None, false);
-    let mut first = handle_of(fallback.pid).ok();
+    let (mut first, mut orders_read_at) = (handle_of(fallback.pid).ok(), Instant::now());
     loop {
         first.take_if(|first| has_ended(first, Some(Duration::ZERO)));
         let (living, ended) = heaps(fallback.job, job_state);
@@ -109,6 +137,10 @@ fn serve(fallback: &Fallback, job_state: &SharedJobState) {
         fallback.rouse_agent(&mut was_stuck);
         if is_over {
             return;
+        }
+        if orders_read_at.elapsed() >= ORDERS_PERIOD {
+            fallback.rouse_agent_for_a_rerun(first.is_some());
+            orders_read_at = Instant::now();
         }
         if job_state.enquiry.take_question()
             && let Some(mut lenders) = fallback.lenders()

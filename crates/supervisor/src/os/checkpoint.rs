@@ -47,6 +47,8 @@ pub enum Key {
     Sizing,
     /// The order that is being obeyed, and when to kill.
     Cancellation,
+    /// The job's witnesses and its claim, once they have changed.
+    Permit,
     /// The processes that are stopped until the job has a permit again.
     Standstill,
     /// The job has ended, so nobody may call any more. With its entry for the history.

@@ -253,8 +253,7 @@ fn a_job_that_its_rerun_could_not_find_ends_although_that_is_over() {
     proxy.set_cut(true);
     (0..2).for_each(|lender| cluster.kill(lender));
     cluster.wipe_etcd();
-    // The old jobs would find lenders at the old addresses, and the rerun would then wait for them to be listed.
-    (0..2).for_each(|_| _ = cluster.add_lender());
+    (0..2).for_each(|lender| cluster.restart(lender));
     cluster.run(&NIGHTLY, "true").success();
     let later = script(&cluster, &NIGHTLY[..2]);
     proxy.set_cut(false);
@@ -310,6 +309,81 @@ fn a_job_that_lenders_hear_is_not_forgotten_although_its_agent_is_stopped() {
     signal(agent, Signal::CONT);
     forgetting.failure(1, &["is alive"]);
     job.run(&["check"]);
+}
+
+#[test]
+fn a_rerun_ends_a_running_job_whose_agent_is_stopped() {
+    let cluster = Cluster::start(2, "64MiB");
+    let old = script(&cluster, &NIGHTLY);
+    signal(cluster.agents()[0], Signal::STOP);
+    let rerun = script(&cluster, &NIGHTLY);
+    assert_ends(old, "has cancelled this job");
+    rerun.finish().success();
+}
+
+/// For all that anybody can see, the job runs on behind a partition. `status` used to delete its entry, and an emptied etcd its witnesses.
+#[test]
+fn a_rerun_waits_for_the_silent_witnesses_of_an_unlisted_job_although_etcd_has_lost_its_data() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    let (id, directory) = (cluster.status().jobs.remove(0).id, cluster.directory());
+    old.signal(Signal::STOP);
+    let agent = cluster.agents()[0];
+    signal(agent, Signal::STOP);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    signal(agent, Signal::KILL);
+    drop(old);
+    (0..2).for_each(|_| _ = cluster.add_lender());
+    wait_until("status to drop it", || cluster.status().jobs.is_empty());
+    cluster.wipe_etcd();
+    wait_until("the lenders", || directory.members().is_ok_and(|members| members.len() == 2));
+    wait_until("its entry", || farside_cluster::jobs::with_dormant(&directory).is_ok_and(|it| it.lapsed.len() == 1));
+    wait_until("status to drop it again", || cluster.status().jobs.is_empty());
+    let rerun = cluster.run(&NIGHTLY, "echo").arg("ready").start();
+    wait_until("its verdict", || rerun.stderr().contains("cut off together") || !rerun.stdout().is_empty());
+    assert_eq!(rerun.stdout(), "", "{}", rerun.stderr());
+    cluster.farside(&["cancel", "--forget", &id]).success();
+    rerun.finish().success();
+}
+
+#[test]
+fn a_dead_jobs_rerun_starts_although_all_its_witnesses_have_left_since() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    for lender in 0..2 {
+        cluster.add_lender();
+        assert_eq!(cluster.stop(lender), 0);
+    }
+    script(&cluster, &NIGHTLY).finish().success();
+}
+
+#[test]
+fn a_dead_job_that_no_lender_knows_leaves_its_owners_quota() {
+    let mut cluster = Cluster::start(2, "128MiB");
+    cluster.farside(&["quota", "alice", "48MiB"]).success();
+    let options = [NIGHTLY[0], "--owner=alice", "--reserve=32MiB", ONLY_ONE_AGENT];
+    let old = script(&cluster, &options);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    (0..2).for_each(|lender| cluster.restart(lender));
+    script(&cluster, &options).finish().success();
+}
+
+#[test]
+fn a_rerun_that_waits_for_a_suspended_job_lets_the_queue_pass() {
+    let cluster = Cluster::start(2, "128MiB");
+    let options = [&NIGHTLY[..], &["--reserve=8MiB"]].concat();
+    let old = script(&cluster, &options);
+    let resume = suspend(&cluster, &old);
+    let rerun = cluster.run(&options, "true").start();
+    rerun.wait_for_output("suspended");
+    let other = cluster.run(&[NIGHTLY[0], "--reserve=8MiB", "--reserve-timeout=90s"], "true").finish();
+    resume();
+    other.success();
+    rerun.finish().success();
 }
 
 #[test]

@@ -216,11 +216,12 @@ fn the_next_step_knows_the_lenders_that_have_come_while_the_job_was_cut_off_from
     let (mut child, mut ledger) = (script(&cluster, &options), Ledger::filled(&cluster, &options));
     proxy.set_cut(true);
     for old in 0..2 {
-        // On other hosts they would be no witnesses, and the jobs would stand still after ten seconds.
-        cluster.add_lender_on(&format!("host{old}"), "384MiB");
+        cluster.add_lender();
         std::thread::sleep(Duration::from_secs(2));
         assert_eq!(cluster.stop(old), 0);
     }
+    // By then no word of the old lenders' keeps the jobs running.
+    std::thread::sleep(Duration::from_secs(12));
     ledger.run(&["check", "exec", "allocate 96", "write", "check"]);
     child.process.send_line("");
     child.run(&["allocate 96", "write", "check"]);

@@ -62,8 +62,9 @@ fn a_job_that_hears_nobody_stands_still_until_etcd_or_a_lender_says_that_it_was_
 #[test]
 fn a_lender_on_the_jobs_own_machine_does_not_keep_it_running() {
     let mut cluster = Cluster::proxied(2, "64MiB");
-    cluster.add_lender_on(command("uname").arg("-n").success().trim(), "64MiB");
     let (etcd, through_proxy) = cluster.etcd_proxy();
+    let host = command("uname").arg("-n").success();
+    cluster.add_lender_with(&["--host", host.trim(), "--capacity=64MiB", &through_proxy]);
     let mut job = cluster.run(&["--local-memory=48MiB", &through_proxy], "cat").start();
     job.send_line("ready");
     job.wait_for_output("ready");
@@ -74,8 +75,9 @@ fn a_lender_on_the_jobs_own_machine_does_not_keep_it_running() {
 /// Its rerun could start beside the other two.
 #[test]
 fn a_job_that_is_cut_off_together_with_one_of_three_lenders_stands_still() {
-    let cluster = Cluster::proxied(3, "64MiB");
+    let mut cluster = Cluster::proxied(2, "64MiB");
     let (etcd, through_proxy) = cluster.etcd_proxy();
+    cluster.add_lender_with(&["--capacity=64MiB", &through_proxy]);
     let mut job = cluster.run(&["--local-memory=48MiB", &through_proxy], "cat").start();
     job.send_line("ready");
     job.wait_for_output("ready");
@@ -102,6 +104,63 @@ fn a_job_runs_on_without_etcd_after_all_lenders_have_moved_to_new_addresses() {
     std::thread::sleep(Duration::from_secs(15));
     job.send_line("published");
     job.wait_for_output("published");
+}
+
+/// As in an update of a pool of machines. The job's agent dies meanwhile.
+#[test]
+fn a_job_runs_on_without_etcd_after_all_lenders_have_been_replaced_by_ones_on_other_hosts() {
+    let mut cluster = Cluster::start(3, "64MiB");
+    let mut job = cluster.run(&["--local-memory=48MiB"], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    for old in 0..3 {
+        cluster.add_lender();
+        assert_eq!(cluster.stop(old), 0);
+    }
+    let directory = cluster.directory();
+    wait_until("its new witnesses", || {
+        let witnesses = directory.jobs().unwrap().leased.pop().map(|job| job.witnesses).unwrap_or_default();
+        witnesses.iter().filter(|it| it.host.as_str() >= "host3").count() == 3
+    });
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.etcd.kill();
+    signal(cluster.agents()[0], Signal::KILL);
+    std::thread::sleep(Duration::from_secs(15));
+    job.send_line("published");
+    job.wait_for_output("published");
+}
+
+#[test]
+fn a_job_that_is_suspended_while_it_stands_still_stays_suspended() {
+    let cluster = Cluster::proxied(2, "64MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = cluster.run(&["--local-memory=48MiB", &through_proxy], "cat").start();
+    job.send_line("ready");
+    job.wait_for_output("ready");
+    set_cut(&cluster, &etcd, true);
+    wait_until("the standstill", || is_stopped(job.pid()));
+    job.signal(Signal::STOP);
+    set_cut(&cluster, &etcd, false);
+    job.wait_for_output("goes on");
+    assert_is_mute(&mut job);
+    job.signal(Signal::CONT);
+    job.wait_for_output("published");
+}
+
+#[test]
+fn a_job_that_computes_as_it_loses_etcd_and_its_data_ends_at_its_timeout() {
+    const PROGRAM: &str =
+        "kept = b'x' * (96 << 20)\nprint('ready', flush=True)\nwhile True: __import__('time').sleep(0.1)";
+    let mut cluster = Cluster::start(2, "256MiB");
+    let job = cluster
+        .run(&["--local-memory=64MiB", "--unreachable-timeout=15s"], "/usr/bin/python3")
+        .args(["-c", PROGRAM])
+        .start();
+    job.wait_for_output("ready");
+    cluster.etcd.kill();
+    (0..2).for_each(|lender| cluster.kill(lender));
+    wait_until("its end", || !job.is_running());
+    job.finish().failure(69, &["unreachable"]);
 }
 
 #[test]

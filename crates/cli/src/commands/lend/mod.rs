@@ -247,6 +247,14 @@ pub fn run(options: &Options) -> Result<()> {
             farside_cluster::admission::upkeep::restore_for_silent_jobs(&own_directory, &own_secret);
         }
     });
+    let (own_directory, own_lender) = (options.cluster.directory()?, Arc::downgrade(&lender));
+    std::thread::spawn(move || {
+        while let Some(lender) = own_lender.upgrade() {
+            let _ = farside_cluster::reruns::relay_pleas(&lender, &own_directory);
+            drop(lender);
+            std::thread::sleep(SWEEP_INTERVAL);
+        }
+    });
     tracing::info!(id = %member.id, address = %member.address, capacity_bytes = member.capacity_bytes, "lending");
     let keep_free_bytes = options.keep_free.unwrap_or(host::memory_limit_bytes().unwrap_or(0) / KEEP_FREE_DIVISOR);
     let limits = Limits { capacity_bytes: member.capacity_bytes, keep_free_bytes, meminfo: options.meminfo.clone() };
@@ -264,6 +272,8 @@ pub fn run(options: &Options) -> Result<()> {
         "stopped before it is empty, with {} of copies unmoved. Stop no other lender until `farside status` says that nothing awaits repair",
         show_size(used_bytes)
     );
+    // Without it, a rerun of a silent job whose witness this was waits for another lender on this host.
+    let _ = directory.note_farewell(member.id, &lender.with_book(|book| book.retire()));
     // Without the note, a job that needs this lender is refused and not kept waiting.
     let _ = directory.note_departure(&record);
     directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));

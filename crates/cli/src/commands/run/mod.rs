@@ -255,6 +255,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         witnesses: Vec::new(),
         process_space: host::process_space(),
         has_unseen_processes: false,
+        generation: 0,
         replaces: options.replaces.clone(),
     };
     host::raise_descriptor_limit();

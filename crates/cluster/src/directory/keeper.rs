@@ -1,0 +1,205 @@
+//! A lender's memory of the jobs, from which it writes back what etcd has lost. A job that is silent cannot do that itself.
+//!
+//! **Invariant:** an entry gives way only to a later generation or to the job's exit, and an exit is never undone.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use etcd_client::{Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
+use farside_wire::{JobId, LenderId};
+
+use super::connection::{Connection, Error};
+use super::exits::{EXIT_NOTICE_TIME, announce_exit};
+use super::records::{self, DORMANT_TIME, Dormant, Entries, FAREWELL_TIME, JobRecord};
+use super::{history, signed};
+use crate::host;
+
+/// More jobs than end between two backups of etcd. Each takes a few dozen bytes.
+const MAX_ENDED: usize = 1 << 16;
+/// A dormant entry that vanishes so close to its end has run out, by somebody's clock.
+const CLOCKS_MARGIN: Duration = Duration::from_hours(24);
+
+/// Something that etcd has lost.
+pub(crate) enum Loss {
+    /// A key, its value, and how long that is to last.
+    Note(String, Vec<u8>, Duration),
+    Exit(JobId),
+    Entry(Box<JobRecord>),
+}
+
+struct Kept {
+    record: JobRecord,
+    /// The value from which that was read.
+    value: Vec<u8>,
+    /// If it is dormant: since when, in seconds since 1970.
+    dormant_since: Option<u64>,
+    /// The order to end it, with the time at which that runs out.
+    order: Option<(Vec<u8>, Instant)>,
+    /// Those of its witnesses that have left while it was silent.
+    farewells: BTreeMap<LenderId, Vec<u8>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Keeper {
+    jobs: BTreeMap<JobId, Kept>,
+    /// The latest jobs to have ended, each with the order that has ended it. One that was silent may yet wake.
+    ended: BTreeMap<JobId, Option<Vec<u8>>>,
+    /// The keys of `ended`, oldest first.
+    ended_in_order: VecDeque<JobId>,
+    /// Whether it has read the notices of the exits from before its time.
+    has_caught_up: bool,
+}
+
+impl Keeper {
+    /// Takes in what etcd has, and returns what that lacks. The jobs with `accounts` on this lender must not stay dormant.
+    pub fn compare(&mut self, entries: &Entries, accounts: &BTreeSet<JobId>) -> Vec<Loss> {
+        if !std::mem::replace(&mut self.has_caught_up, true) {
+            for (job, _) in records::jobs_under(entries, records::EXITED) {
+                self.note_end(job, entries);
+            }
+        }
+        let mut losses = Vec::new();
+        let mut current = BTreeSet::new();
+        let listed = records::jobs_under(entries, records::STARTED).map(|(job, value)| (job, value, false));
+        let dormant = records::jobs_under(entries, records::DORMANT)
+            .filter(|&(job, _)| !accounts.contains(&job) && !entries.contains_key(&records::started_key(job)));
+        for (job, value, is_dormant) in listed.chain(dormant.map(|(job, value)| (job, value, true))) {
+            if let Some(order) = self.ended.get(&job) {
+                if !entries.contains_key(&records::exit_key(job)) {
+                    losses.extend(order.clone().map(|it| Loss::Note(records::cancel_key(job), it, EXIT_NOTICE_TIME)));
+                    losses.push(Loss::Exit(job));
+                }
+            } else if self.read(job, value, is_dormant) {
+                current.insert(job);
+            }
+        }
+
+        for job in Vec::from_iter(self.jobs.keys().copied()) {
+            if entries.contains_key(&records::exit_key(job)) {
+                self.jobs.remove(&job);
+                self.note_end(job, entries);
+            }
+        }
+        let has_run_out = |since: u64| since + (DORMANT_TIME - CLOCKS_MARGIN).as_secs() < host::unix_seconds();
+        self.jobs.retain(|job, kept| current.contains(job) || !kept.dormant_since.is_some_and(has_run_out));
+        for (job, kept) in &mut self.jobs {
+            kept.compare_notes(entries, &mut losses);
+            if !current.contains(job) {
+                losses.push(Loss::Entry(Box::new(kept.record.clone())));
+            }
+        }
+        losses
+    }
+
+    /// Remembers a job's entry. False if it knows a later one.
+    fn read(&mut self, job: JobId, value: &[u8], is_dormant: bool) -> bool {
+        if self.jobs.get(&job).is_some_and(|kept| kept.value == value) {
+            return true;
+        }
+        let read = if is_dormant {
+            serde_json::from_slice(value).map(|Dormant { record, since }| (record, Some(since)))
+        } else {
+            serde_json::from_slice(value).map(|record: JobRecord| (record, None))
+        };
+        let Ok((record, dormant_since)) = read else { return true };
+        if self.jobs.get(&job).is_some_and(|kept| kept.record.generation > record.generation) {
+            return false;
+        }
+        let (order, farewells) = self.jobs.remove(&job).map(|kept| (kept.order, kept.farewells)).unwrap_or_default();
+        self.jobs.insert(job, Kept { record, value: value.to_vec(), dormant_since, order, farewells });
+        true
+    }
+
+    fn note_end(&mut self, job: JobId, entries: &Entries) {
+        if self.ended.insert(job, entries.get(&records::cancel_key(job)).cloned()).is_none() {
+            self.ended_in_order.push_back(job);
+        }
+        if self.ended_in_order.len() > MAX_ENDED
+            && let Some(oldest) = self.ended_in_order.pop_front()
+        {
+            self.ended.remove(&oldest);
+        }
+    }
+}
+
+impl Kept {
+    fn compare_notes(&mut self, entries: &Entries, losses: &mut Vec<Loss>) {
+        let (job, now) = (self.record.id, Instant::now());
+        self.order.take_if(|(_, until)| now >= *until);
+        match (entries.get(&records::cancel_key(job)), &self.order) {
+            (Some(order), Some((known, _))) if order == known => {}
+            (Some(order), _) => self.order = Some((order.clone(), now + EXIT_NOTICE_TIME)),
+            (None, Some((order, until))) => {
+                losses.push(Loss::Note(records::cancel_key(job), order.clone(), *until - now))
+            }
+            (None, None) => {}
+        }
+        // A job that holds its lease replaces such witnesses.
+        if entries.contains_key(&records::job_key(job)) {
+            return;
+        }
+        for lender in self.record.witnesses.iter().filter_map(|witness| witness.lender) {
+            let key = records::farewell_key(lender);
+            match (entries.get(&key), self.farewells.get(&lender)) {
+                (Some(farewell), None) => _ = self.farewells.insert(lender, farewell.clone()),
+                (None, Some(farewell)) => losses.push(Loss::Note(key, farewell.clone(), FAREWELL_TIME)),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Loss {
+    /// Whether somebody else has written it back.
+    pub fn is_mended(&self, entries: &Entries) -> bool {
+        match self {
+            Self::Note(key, ..) => entries.contains_key(key),
+            Self::Exit(job) => entries.contains_key(&records::exit_key(*job)),
+            Self::Entry(record) => records::decode::<JobRecord>(entries, &records::started_key(record.id))
+                .is_some_and(|listed| listed.generation >= record.generation),
+        }
+    }
+
+    /// Writes it back, unless etcd has something newer.
+    pub async fn mend(self, connection: &Connection) -> Result<(), Error> {
+        match self {
+            Self::Note(key, value, time) => {
+                let (mut client, lease) = connection.grant(time).await?;
+                let value = signed::sign(&connection.secret, &key, &value);
+                let is_absent = Compare::version(key.as_str(), CompareOp::Equal, 0);
+                let put = TxnOp::put(key, value, Some(PutOptions::new().with_lease(lease)));
+                connection.bounded(client.txn(Txn::new().when([is_absent]).and_then([put]))).await.map(drop)
+            }
+            Self::Exit(job) => announce_exit(connection.clone(), job).await,
+            Self::Entry(record) => list_again(connection, &record).await,
+        }
+    }
+}
+
+/// When it returns, etcd has this entry of the job or a later one, or the notice of its exit.
+pub(crate) async fn list_again(connection: &Connection, record: &JobRecord) -> Result<(), Error> {
+    let (key, mut client) = (records::started_key(record.id), connection.client().await?);
+    loop {
+        let pair = connection.bounded(client.get(key.as_str(), None)).await?.take_kvs().pop();
+        let listed = records::decode::<JobRecord>(&records::entries(&connection.secret, pair.as_slice()), &key);
+        match listed {
+            Some(listed) if listed.generation >= record.generation => return Ok(()),
+            // The notice of its exit may have come and gone.
+            None if history::has_ended(connection, record).await? => {
+                return announce_exit(connection.clone(), record.id).await;
+            }
+            _ => {}
+        }
+        let revision = pair.as_ref().map_or(0, KeyValue::mod_revision);
+        let exit_key = records::exit_key(record.id);
+        let conditions = [
+            Compare::mod_revision(key.as_str(), CompareOp::Equal, revision),
+            Compare::version(exit_key.as_str(), CompareOp::Equal, 0),
+        ];
+        let put = TxnOp::put(key.as_str(), signed::sign(&connection.secret, &key, &records::encode(record)), None);
+        let is_written = connection.bounded(client.txn(Txn::new().when(conditions).and_then([put]))).await?.succeeded();
+        if is_written || connection.bounded(client.get(exit_key, None)).await?.count() > 0 {
+            return Ok(());
+        }
+    }
+}

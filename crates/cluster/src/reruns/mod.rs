@@ -1,0 +1,86 @@
+//! How a job and its rerun keep out of each other's way.
+//!
+//! The job runs only under a [`permit`], which etcd or half of its [`witnesses`] renew. The rerun's [`fence`] outwaits the last.
+//! Those three and each lender's [book](farside_lender::reruns) have no sockets and no clock, and `tests/reruns` simulates them.
+//!
+//! **Invariant: only answers count.** A witness that is silent or unlisted has said neither yes nor no.
+
+pub mod fence;
+pub mod permit;
+pub mod witnesses;
+
+use std::time::Instant;
+
+use farside_lender::Lender;
+use farside_lender::reruns::Fate;
+use farside_wire::JobId;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{Directory, Error, JobRecord, printable};
+use crate::host;
+
+/// Whether `new` names the `job`, by its id or its name, and has the same owner.
+pub fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
+    is_named(job, new)
+        && printable(&job.owner) == printable(&new.owner)
+        && job.account.as_ref().zip(new.account.as_ref()).is_none_or(|(old, new)| host::is_same_account(old, new))
+}
+
+/// Whether the `--replaces` of `new` is the `job`'s id or name.
+pub fn is_named(job: &JobRecord, new: &JobRecord) -> bool {
+    new.replaces
+        .as_deref()
+        .is_some_and(|wanted| job.id.to_string() == wanted || printable(&job.name) == printable(wanted))
+}
+
+/// How the orders of the rerun `new` name it.
+pub fn canceller(new: &JobRecord) -> String {
+    format!("`farside run --replaces` on {}", new.host)
+}
+
+/// All that it takes to ask etcd whether a job may go on.
+#[derive(Serialize, Deserialize)]
+pub struct Plea {
+    /// The job's entry.
+    pub record: JobRecord,
+    /// The reruns that came before the job, and so do not end it.
+    pub earlier_reruns: Vec<JobId>,
+}
+
+impl Plea {
+    /// What etcd knows against the job. It may have been missing from the list, or have slept through an order.
+    pub fn fate(&self, directory: &Directory) -> Result<Option<Fate>, Error> {
+        let own = &self.record;
+        // An etcd that has been restored or emptied lacks this job's own word.
+        if let Some(name) = &own.replaces
+            && !directory.reruns(name)?.iter().any(|it| it.owner == own.owner && it.submitted_at >= own.submitted_at)
+        {
+            // A full etcd must not keep the job from its fate.
+            let _ = directory.note_rerun(own);
+        }
+        // A rival that started at the same time has left no note that counts.
+        if let Some(order) = directory.cancellation(own.id)?.filter(|order| order.grace.is_zero()) {
+            return Ok(Some(Fate::Replaced(order.by)));
+        }
+        let reruns = [directory.reruns(&own.name)?, directory.reruns(&own.id.to_string())?].concat();
+        // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.
+        let is_later = |new: &JobRecord| !self.earlier_reruns.contains(&new.id) && new.submitted_at >= own.submitted_at;
+        Ok(match reruns.iter().find(|new| new.id != own.id && is_later(new) && is_meant(own, new)) {
+            Some(new) => Some(Fate::Replaced(canceller(new))),
+            None => directory.has_exited(own.id)?.then_some(Fate::Forgotten),
+        })
+    }
+}
+
+/// Does for the jobs that have pleaded with this `lender` what each would do itself, if it reached etcd. After a failure they plead again.
+pub fn relay_pleas(lender: &Lender, directory: &Directory) -> Result<(), Error> {
+    let pleas = lender.with_book(|book| book.take_pleas());
+    for plea in pleas.iter().filter_map(|text| serde_json::from_str::<Plea>(text).ok()) {
+        // The entry comes first: a rerun whose order is not found below will read this one, or a later.
+        directory.list_again(&plea.record)?;
+        let asked_at = Instant::now();
+        let fate = plea.fate(directory)?;
+        lender.with_book(|book| book.note_relayed(plea.record.id, plea.record.generation, asked_at, fate));
+    }
+    Ok(())
+}

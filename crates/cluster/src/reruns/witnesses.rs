@@ -1,0 +1,100 @@
+//! The lenders on whose word a job may run without etcd. Its entry names them, so its rerun knows them.
+//!
+//! **Invariant:** a job needs a yes from a [`quorum`] of them, and its rerun a no from so many that no quorum is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use farside_wire::Member;
+
+use crate::directory::Witness;
+
+/// Each is asked every few seconds while etcd is down, by every job.
+const MAX_WITNESSES: usize = 8;
+/// With fewer, a rerun cannot do without any. So lenders that drain make up this number.
+const MIN_WITNESSES: usize = 3;
+
+/// Picks lenders on different hosts, from as many racks as it can, and keeps the `present` ones where that is as good.
+///
+/// One on the job's `own_hosts` would be cut off whenever the job is. No rack gets over half, since etcd may be lost with it.
+pub fn choose(
+    members: &[Member],
+    present: &[Witness],
+    own_hosts: &[String],
+    random: &mut fastrand::Rng,
+) -> Vec<Witness> {
+    let is_new = |lender: &Member| present.iter().all(|witness| witness.lender != Some(lender.id));
+    let mut candidates = Vec::from_iter(members);
+    random.shuffle(&mut candidates);
+    candidates.sort_by_key(|lender| (lender.draining, is_new(lender)));
+    let mut hosts = BTreeSet::from_iter(own_hosts);
+    candidates.retain(|lender| hosts.insert(&lender.host));
+    candidates.truncate(candidates.iter().filter(|lender| !lender.draining).count().max(MIN_WITNESSES));
+
+    let mut counts = BTreeMap::<&str, usize>::new();
+    candidates.sort_by_cached_key(|&lender| {
+        let turn = *counts.entry(lender.rack()).and_modify(|count| *count += 1).or_default();
+        (turn, is_new(lender))
+    });
+    candidates.truncate(MAX_WITNESSES);
+    // The racks have taken turns, so the last candidate is in the largest.
+    while let Some(last) = candidates.last() {
+        let elsewhere = candidates.iter().filter(|lender| lender.rack() != last.rack()).count();
+        if elsewhere == 0 || elsewhere >= quorum(candidates.len()) {
+            break;
+        }
+        candidates.pop();
+    }
+
+    candidates.sort_by_key(|lender| lender.id);
+    candidates.into_iter().map(Witness::from).collect()
+}
+
+/// How many of so many witnesses a job must hear. With half, both the job and its rerun can do without any minority of them.
+pub fn quorum(witnesses: usize) -> usize {
+    witnesses.div_ceil(2).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::LenderId;
+
+    use super::*;
+
+    /// So many hosts in each rack.
+    fn members(racks: &[u16]) -> Vec<Member> {
+        let hosts = racks.iter().enumerate().flat_map(|(rack, &hosts)| (0..hosts).map(move |_| rack));
+        let member = |(rack, index): (usize, u16)| Member {
+            rack: Some(format!("rack{rack}")),
+            ..Member::new(LenderId(index.into()), ([127, 0, 0, 1], index).into(), format!("host{index}"), 0)
+        };
+        hosts.zip(0..).map(member).collect()
+    }
+
+    fn count_in(rack: &str, members: &[Member], witnesses: &[Witness]) -> usize {
+        members.iter().filter(|it| it.rack() == rack && witnesses.iter().any(|witness| witness.host == it.host)).count()
+    }
+
+    #[test]
+    fn the_loss_of_one_of_three_racks_stops_neither_a_job_without_etcd_nor_a_dead_jobs_rerun() {
+        for count in 5..30 {
+            let members = members(&[count / 3, (count + 1) / 3, count.div_ceil(3)]);
+            let witnesses = choose(&members, &[], &[], &mut fastrand::Rng::new());
+            for rack in ["rack0", "rack1", "rack2"] {
+                let (lost, quorum) = (count_in(rack, &members, &witnesses), quorum(witnesses.len()));
+                assert!(witnesses.len() - lost >= quorum && lost < quorum, "{rack} of {count} hosts");
+            }
+        }
+    }
+
+    #[test]
+    fn the_largest_of_unequal_racks_is_not_needed_and_the_choice_lasts() {
+        for racks in [&[3, 2][..], &[20, 1], &[1, 20, 1], &[2, 1], &[9, 3]] {
+            let (members, mut random) = (members(racks), fastrand::Rng::new());
+            let witnesses = choose(&members, &[], &[], &mut random);
+            for rack in ["rack0", "rack1"] {
+                assert!(witnesses.len() - count_in(rack, &members, &witnesses) >= quorum(witnesses.len()), "{racks:?}");
+            }
+            assert_eq!(choose(&members, &witnesses, &[], &mut random), witnesses);
+        }
+    }
+}
