@@ -32,7 +32,7 @@
 ## Witnesses
 
 A job that was cut off together with one lender ran on beside its rerun for as long as the partition lasted. That lender cannot tell the partition from an outage of etcd.
-So a job now names up to eight [witnesses](../../crates/cluster/src/witnesses.rs) in its entry, on different hosts, and needs a quorum of them to run without etcd. A rerun waits while a quorum lacks its order, and names them.
+So a job now names up to eight [witnesses](../../crates/cluster/src/reruns/witnesses.rs) in its entry, on different hosts, and needs a quorum of them to run without etcd. A rerun waits while a quorum lacks its order, and names them.
 The tests are `a_job_that_is_cut_off_together_with_one…` and `a_rerun_waits_while_the_old_job_could_be_running…`.
 
 | Question | Chosen | Not chosen, by reasoning |
@@ -72,7 +72,7 @@ That costs a job whose agent has been stopped for over 10 s those 3 s. The test 
 
 - **A job without an account stands still in an outage of etcd alone. Mended.** It has only small background steps left, and no `--reserve`, so the lenders know nothing of it. After a suspension or its agent's death they cannot renew its permit.
   It says nothing, as its first process has gone, and goes on when etcd returns. Six other kinds of job ran on through both faults.
-  Now a job that outlives its first process keeps [an empty account](../../crates/supervisor/src/agent/accounts.rs) at each lender. Taking a witness's word without one would have been less code, but would revive a job that was struck off the list. The test is `a_job_of_only_small_background_steps…`.
+  Now a job that outlives its first process keeps an empty account at each lender. Taking a witness's word without one would have been less code, but would revive a job that was struck off the list. The test is `a_job_of_only_small_background_steps…`.
 - Seven kinds of job, among them nested ones and ones with 120 MiB of checked data, all ran on through 25 s without etcd. They stood still three times and went on, once with their agents killed meanwhile.
 - So did six jobs that fork, `exec`, pipe or use job control all the time, six times. None ran while it should stand, and all answers and statuses were right.
 - 15 reruns met jobs that were alive or dead, or had a killed or stopped agent. None ran beside its job. The dead jobs' reruns had started and ended within 21 s. [One further case](background-subshell-leaves-its-job.md#attempts-to-break-it) failed.

@@ -43,7 +43,7 @@ A rerun on the job's machine kills such a job once it has been silent for a term
 
 What lenders were told in place of etcd was lost with them, and the rerun took their successors' "no" for proof. `farside status` did not even ask before it removed a dead job's entry, after which a rerun found nothing to wait for.
 
-The entry now names one lender of each witness by its id, and the agent keeps that current. [Only those lenders can deny](../../crates/cluster/src/witnesses.rs) that they were told.
+The entry now names one lender of each witness by its id, and the agent keeps that current. [Only those lenders can deny](../../crates/cluster/src/reruns/witnesses.rs) that they were told.
 If the others make a quorum, the job counts as one with unseen processes. The status leaves such a job out, as before, but its entry stays for the rerun and for `farside cancel --forget`.
 
 | Option, by reasoning | Verdict |

@@ -224,13 +224,13 @@ impl Directory {
         self.wait_for(keeper::list_again(&self.connection, record))
     }
 
-    /// Leaves a lender's last word to the reruns of the jobs whose witness it was.
-    pub fn note_farewell(&self, lender: LenderId, farewell: &Farewell) -> Result<(), Error> {
-        self.put(&records::farewell_key(lender), &records::encode(farewell), Some(records::FAREWELL_TIME))
+    /// Leaves a lender's last word to the reruns of the jobs whose witness it was. `None` only says that it has ended.
+    pub fn note_farewell(&self, lender: LenderId, farewell: Option<&Farewell>) -> Result<(), Error> {
+        self.put(&records::farewell_key(lender), &records::encode(&farewell), Some(records::FAREWELL_TIME))
     }
 
-    /// That of a witness, if it has left in good order.
-    pub fn farewell(&self, witness: &Witness) -> Result<Option<Farewell>, Error> {
+    /// What has been [noted](Self::note_farewell) for a witness, if anything.
+    pub fn farewell(&self, witness: &Witness) -> Result<Option<Option<Farewell>>, Error> {
         witness.lender.map_or(Ok(None), |lender| self.read(&records::farewell_key(lender)))
     }
 
@@ -253,6 +253,13 @@ impl Directory {
     /// The order to end a job, if there is one.
     pub fn cancellation(&self, job: JobId) -> Result<Option<Cancellation>, Error> {
         self.read(&records::cancel_key(job))
+    }
+
+    /// If there is an order to kill the job at once: a number that changes whenever that is written again, as after a loss.
+    pub fn killing_order_stamp(&self, job: JobId) -> Result<Option<i64>, Error> {
+        let (key, pairs) = (records::cancel_key(job), self.get(&records::cancel_key(job))?);
+        let order = records::decode::<Cancellation>(&records::entries(&self.connection.secret, &pairs), &key);
+        Ok(pairs.first().map(KeyValue::lease).filter(|_| order.is_some_and(|order| order.grace.is_zero())))
     }
 
     /// The agent's answer: it will have killed the job when the order's grace is over.

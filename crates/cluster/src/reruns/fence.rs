@@ -43,6 +43,8 @@ pub struct Fence {
     noes: BTreeMap<LenderId, (Witness, Instant)>,
     /// Likewise each witness that has left a farewell. It speaks for no other lender of its host.
     departed: BTreeMap<LenderId, Instant>,
+    /// The lenders that have passed on what the job has told them.
+    spoken: BTreeSet<LenderId>,
 }
 
 impl Fence {
@@ -55,6 +57,7 @@ impl Fence {
             alive_at: now,
             noes: BTreeMap::new(),
             departed: BTreeMap::new(),
+            spoken: BTreeSet::new(),
         }
     }
 
@@ -63,7 +66,7 @@ impl Fence {
         &self.job
     }
 
-    /// The order was lost, and has been posted again. Meanwhile etcd may have said yes to the job.
+    /// The order was lost, or somebody has posted it again. Meanwhile etcd may have said yes to the job.
     pub fn order_again(&mut self, now: Instant) {
         self.ordered_at = now;
     }
@@ -95,16 +98,18 @@ impl Fence {
         self.claim = self.claim.max(claim);
         if let Some(lender) = callee.lender {
             self.noes.entry(lender).or_insert_with(|| (callee.clone(), now));
+            self.spoken.insert(lender);
         }
     }
 
-    /// One of the witnesses has left in good order.
-    pub fn hear_farewell(&mut self, witness: &Witness, farewell: &Farewell, now: Instant) {
+    /// One of the witnesses has left in good order. Without a `farewell` it had crashed, and its successor has.
+    pub fn hear_farewell(&mut self, witness: &Witness, farewell: Option<&Farewell>, now: Instant) {
         let is_of_this_job = |&&(job, _): &&(JobId, Claim)| job == self.job.id;
-        let claim = farewell.iter().find(is_of_this_job).map(|&(_, claim)| claim);
+        let claim = farewell.into_iter().flatten().find(is_of_this_job).map(|&(_, claim)| claim);
         self.claim = self.claim.max(claim.unwrap_or_default());
         if let Some(lender) = witness.lender {
             self.departed.entry(lender).or_insert(now);
+            self.spoken.extend(farewell.map(|_| lender));
         }
     }
 
@@ -125,15 +130,13 @@ impl Fence {
             return Verdict::AwaitSilence;
         }
         // What a witness was told has ended with it, unless it has left a farewell.
-        let has_spoken = |lender| self.noes.contains_key(&lender) || self.departed.contains_key(&lender);
-        let mute = witnesses.iter().filter(|witness| !witness.lender.is_some_and(has_spoken));
+        let mute = witnesses.iter().filter(|witness| !witness.lender.is_some_and(|it| self.spoken.contains(&it)));
         Verdict::Fenced { may_run_unseen: self.claim.has_unseen_processes || mute.count() >= quorum }
     }
 
     /// Since when a witness has said no. Another lender at its address has succeeded it. One on its host has, or is asked by the job whenever it is.
     fn no_since(&self, witness: &Witness) -> Option<Instant> {
-        let speaks_for_it = |lender: &Witness| lender.address == witness.address || lender.host == witness.host;
-        let answers = self.noes.values().filter(|(lender, _)| speaks_for_it(lender)).map(|&(_, at)| at);
+        let answers = self.noes.values().filter(|(lender, _)| lender.is_near(witness)).map(|&(_, at)| at);
         answers.chain(witness.lender.and_then(|lender| self.departed.get(&lender).copied())).min()
     }
 }

@@ -9,15 +9,18 @@ pub mod fence;
 pub mod permit;
 pub mod witnesses;
 
+use std::collections::BTreeMap;
+use std::net::TcpStream;
 use std::time::Instant;
 
 use farside_lender::Lender;
 use farside_lender::reruns::Fate;
-use farside_wire::JobId;
+use farside_wire::{JobId, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::{Directory, Error, JobRecord, printable};
-use crate::host;
+use crate::cluster::QUERY_TIMEOUT;
+use crate::directory::{Directory, Error, JobRecord, Witness, printable};
+use crate::{host, jobs};
 
 /// Whether `new` names the `job`, by its id or its name, and has the same owner.
 pub fn is_meant(job: &JobRecord, new: &JobRecord) -> bool {
@@ -81,6 +84,24 @@ pub fn relay_pleas(lender: &Lender, directory: &Directory) -> Result<(), Error> 
         let asked_at = Instant::now();
         let fate = plea.fate(directory)?;
         lender.with_book(|book| book.note_relayed(plea.record.id, plea.record.generation, asked_at, fate));
+    }
+    Ok(())
+}
+
+/// A lender's last act as a witness. It also speaks for any that has crashed on its host, since no lender may be left there to do so.
+pub fn say_farewell(lender: &Lender, member: &Member, directory: &Directory) -> Result<(), Error> {
+    directory.note_farewell(member.id, Some(&lender.with_book(|book| book.retire())))?;
+    let own = Witness::from(member);
+    let named = jobs::all(jobs::with_dormant(directory)?).into_iter().flat_map(|job| job.witnesses);
+    let neighbours = BTreeMap::from_iter(named.filter(|it| it.is_near(&own)).filter_map(|it| Some((it.lender?, it))));
+    for (id, neighbour) in neighbours {
+        // Nothing cuts a host off from itself, and a lender that is only paused still takes calls.
+        let has_ended = || {
+            neighbour.address == own.address || TcpStream::connect_timeout(&neighbour.address, QUERY_TIMEOUT).is_err()
+        };
+        if directory.farewell(&neighbour)?.is_none() && has_ended() {
+            directory.note_farewell(id, None)?;
+        }
     }
     Ok(())
 }

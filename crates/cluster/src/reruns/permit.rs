@@ -83,6 +83,8 @@ pub struct Permit {
     yeses: BTreeMap<LenderId, Call>,
     /// The lenders that have yet to answer.
     called: BTreeSet<LenderId>,
+    /// The lenders that have taken a plea, and have yet to be asked for its outcome.
+    pleaded: BTreeMap<LenderId, SocketAddr>,
     fate: Option<Fate>,
     random: fastrand::Rng,
 }
@@ -97,6 +99,7 @@ impl Permit {
             recorded_generation: None,
             yeses: BTreeMap::new(),
             called: BTreeSet::new(),
+            pleaded: BTreeMap::new(),
             fate: None,
             random,
         }
@@ -186,17 +189,14 @@ impl Permit {
         self.random.shuffle(&mut others);
         others.truncate(MAX_OTHER_LENDERS);
         callees.extend(neighbours.into_iter().chain(others).map(|lender| (lender.id, lender.address)));
-        callees.retain(|&lender, _| self.called.insert(lender));
 
-        let pleader = self.random.choice(callees.keys().copied());
         let is_urgent = age(self.renewed_at, now) >= PLEADING_AGE;
-        let call = |(lender, address)| Call {
-            lender,
-            address,
-            claim: self.terms.claim,
-            has_plea: is_urgent || pleader == Some(lender),
-            asked_at: now,
-        };
+        let pleaders = self.random.choose_multiple(callees.keys().copied(), if is_urgent { callees.len() } else { 1 });
+        callees.append(&mut self.pleaded);
+        callees.retain(|&lender, _| self.called.insert(lender));
+        let claim = self.terms.claim;
+        let call =
+            |(lender, address)| Call { lender, address, claim, has_plea: pleaders.contains(&lender), asked_at: now };
         callees.into_iter().map(call).collect()
     }
 
@@ -211,6 +211,9 @@ impl Permit {
             && let Some(asked_at) = call.asked_at.checked_sub(relayed.age)
         {
             self.hear_directory(asked_at, Some(relayed.generation));
+        }
+        if call.has_plea {
+            self.pleaded.insert(call.lender, call.address);
         }
         self.yeses.insert(call.lender, call);
         self.yeses.retain(|&lender, _| self.terms.lists().flatten().any(|witness| witness.lender == Some(lender)));

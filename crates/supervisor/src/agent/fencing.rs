@@ -31,6 +31,8 @@ pub struct Fencing<'a> {
     fence: Fence,
     rerun: JobId,
     order: &'a Cancellation,
+    /// Tells whether etcd has had that without a break.
+    order_stamp: Option<i64>,
     directory: &'a Directory,
     secret: &'a Secret,
     caller: Caller,
@@ -49,9 +51,9 @@ impl<'a> Fencing<'a> {
         secret: &'a Secret,
     ) -> Result<Self, Error> {
         directory.cancel_job(job.id, order)?;
-        let began = Instant::now();
+        let (order_stamp, began) = (directory.killing_order_stamp(job.id)?, Instant::now());
         let fence = Fence::new(job.clone(), began);
-        Ok(Self { fence, rerun, order, directory, secret, caller: Caller::default(), began, said: None })
+        Ok(Self { fence, rerun, order, order_stamp, directory, secret, caller: Caller::default(), began, said: None })
     }
 
     /// Waits until the job has ended or is taken for dead. `pause` sleeps for so long, and fails if the rerun is to give up.
@@ -145,15 +147,17 @@ impl<'a> Fencing<'a> {
             } else if self.fence.job().witnesses.contains(callee)
                 && let Some(farewell) = self.directory.farewell(callee)?
             {
-                self.fence.hear_farewell(callee, &farewell, Instant::now());
+                self.fence.hear_farewell(callee, farewell.as_ref(), Instant::now());
             }
         }
 
         // The order may have run out, or have been lost with etcd's data. Another rerun's is as good.
-        if self.directory.cancellation(job)?.is_none_or(|order| !order.grace.is_zero()) {
-            let posting = self.directory.cancel_job(job, self.order);
+        let stamp = self.directory.killing_order_stamp(job)?;
+        if std::mem::replace(&mut self.order_stamp, stamp) != stamp || stamp.is_none() {
             self.fence.order_again(Instant::now());
-            posting?;
+        }
+        if stamp.is_none() {
+            self.directory.cancel_job(job, self.order)?;
         }
         if let Some(entry) = self.directory.entry(job)? {
             self.fence.read_entry(entry);

@@ -273,7 +273,7 @@ pub fn run(options: &Options) -> Result<()> {
         show_size(used_bytes)
     );
     // Without it, a rerun of a silent job whose witness this was waits for another lender on this host.
-    let _ = directory.note_farewell(member.id, &lender.with_book(|book| book.retire()));
+    let _ = farside_cluster::reruns::say_farewell(&lender, &member, &directory);
     // Without the note, a job that needs this lender is refused and not kept waiting.
     let _ = directory.note_departure(&record);
     directory.forget_lender(&member).unwrap_or_else(|error| tracing::warn!(%error, "still listed"));
