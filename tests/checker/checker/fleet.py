@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 from collections import defaultdict
+from pathlib import Path
 
 from . import faults, programs
 from .cluster import wait_until
@@ -18,6 +19,14 @@ from .workload import FIRST_SPARE_TABLE, Operation
 
 PARTNERS = 8  # As docs/reference/glossary.md says.
 RACKS = 3
+
+
+def is_alive(pid: int) -> bool:
+    """Whether a process has yet to end. Its parent may be frozen, and not have waited for it."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def expect_few_partners(stage: Stage) -> None:
@@ -102,7 +111,8 @@ def replaced_jobs(stage: Stage) -> None:
                 rerun = stage.jobs[-1]
                 if frozen:
                     wait_until(lambda it=rerun: it.pid or "suspended" in it.errors.read_text(), "replaces", rerun.last_errors)
-                    if rerun.pid:
+                    # The kernel wakes an agent that has news from its job. It then ends the job, and the rerun may start.
+                    if rerun.pid and is_alive(old.pid):
                         raise Broken("replaces", "the rerun has started beside a frozen job")
             finally:
                 for pid in frozen:

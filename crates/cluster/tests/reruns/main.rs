@@ -91,7 +91,7 @@ fn any_faults_and_their_end(seed: u64) {
         do_some_harm(&mut world, &mut backup);
         world.job.is_alive &= fault != death_after;
         if fault >= rerun_after {
-            world.start_rerun();
+            world.start_rerun(&backup);
         }
         let longest_ticks = world.random.choice([1, 4, 20, 120]).unwrap();
         let time = TICK * world.random.u32(..=longest_ticks);
@@ -108,6 +108,21 @@ fn any_faults_and_their_end(seed: u64) {
             "the job stands still although all faults have healed"
         ),
     }
+}
+
+/// The partition comes before, between or after the steps by which the job replaces its witnesses.
+fn a_partition_during_a_change_of_witnesses(seed: u64) {
+    let mut world = some_world(seed);
+    let found = world.backup();
+    for _ in 0..world.random.u32(1..20) {
+        let host = some_host(&mut world);
+        maintain(&mut world, host);
+    }
+    let time = TICK * world.random.u32(..5);
+    world.pass(time);
+    partition(&mut world);
+    world.start_rerun(&found);
+    world.pass(40 * SECOND);
 }
 
 /// The job reaches etcd, or only the lenders do.
@@ -153,7 +168,7 @@ fn a_death_during_maintenance(seed: u64) {
         world.pass(SECOND);
         world.job.is_alive &= second < death_after;
         if second == death_after + delay {
-            world.start_rerun();
+            world.start_rerun(&world.backup());
         }
     }
     let outcome = world.rerun.and_then(|rerun| rerun.outcome);
@@ -172,6 +187,11 @@ fn no_faults_let_a_job_run_beside_its_rerun_or_hold_either_up_once_they_have_hea
 }
 
 #[test]
+fn a_change_of_witnesses_lets_no_job_run_beside_its_rerun() {
+    tell(a_partition_during_a_change_of_witnesses, QUICK_SEEDS);
+}
+
+#[test]
 fn a_job_runs_through_an_outage_of_etcd_whatever_has_become_of_its_first_lenders() {
     tell(maintenance_and_then_an_outage_of_etcd, QUICK_SEEDS);
 }
@@ -186,7 +206,12 @@ fn no_maintenance_holds_up_a_dead_jobs_rerun() {
 fn many_seeds_keep_jobs_and_reruns_apart() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let first = number("RERUNS_FIRST_SEED", 0);
-    for story in [any_faults_and_their_end, maintenance_and_then_an_outage_of_etcd, a_death_during_maintenance] {
+    for story in [
+        any_faults_and_their_end,
+        a_partition_during_a_change_of_witnesses,
+        maintenance_and_then_an_outage_of_etcd,
+        a_death_during_maintenance,
+    ] {
         tell(story, first..first + number("RERUNS_SEEDS", 100_000));
     }
 }

@@ -286,10 +286,10 @@ impl World {
         }
     }
 
-    /// Does nothing while etcd is down, as no job starts then.
-    pub fn start_rerun(&mut self) {
+    /// It has `found` the job in those data, some time before its order. Does nothing while etcd is down, as no job starts then.
+    pub fn start_rerun(&mut self, found: &Data) {
         if self.rerun.is_none() && self.is_etcd_up {
-            let fence = Fence::new(self.etcd.notes.entry.clone().expect("nobody deletes an entry"), self.now);
+            let fence = Fence::new(found.notes.entry.clone().expect("nobody deletes an entry"), self.now);
             self.etcd.notes.has_order = true;
             self.rerun = Some(Rerun { fence, step: Step::LookForLife, may_have_lost_its_order: false, outcome: None });
         }
