@@ -47,7 +47,7 @@ cdef class MergeKeys:
         is_found = labels != -1
         return labels[is_found], np.flatnonzero(is_found)
 
-    def number_whole(self, keys):
+    def number_by_wheel(self, keys):
         factorizer = self.kind(len(keys))
         labels = factorizer.factorize(keys)
         return factorizer.uniques.to_array(), labels
@@ -56,9 +56,9 @@ cdef class MergeKeys:
         """Returns the keys so far followed by the new ones, and the numbers of `values`. The former keep theirs, as they come first."""
         cdef ndarray rows = np.concatenate([self.keys, values]) if len(self.keys) else values
         try:
-            keys, labels = number(rows, self.number_whole, False)
+            keys, labels = number(rows, self.number_by_wheel, False, is_copy=True)
         except MemoryError:
-            keys, labels = self.number_whole(rows)
+            keys, labels = globals()[table_name(rows)](len(rows)).factorize(rows)
         return keys, labels[len(self.keys):]
 
 

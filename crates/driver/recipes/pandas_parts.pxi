@@ -11,6 +11,10 @@ cdef enum:
     TABLE_BYTES_EACH = 32
     # In a table that is sized by the rows, each key may have a page of keys and a page of counts to itself.
     SPARSE_TABLE_BYTES_EACH = 2 * 4096
+    # At worst a kernel holds 43 bytes of buckets for each key, half as many again while those move, and 32 in its list of keys.
+    MAX_KERNEL_BYTES_EACH = 96
+    # A table starts with room for the rows, or for this many.
+    MAX_FIRST_TABLE_ROWS = 1 << 20
 
 
 cdef bint suits_wheel(values):
@@ -21,6 +25,21 @@ cdef bint is_called_by(str module, str function):
     """These callers of pandas' own make a new table, call it once, and drop it. So nobody sees that it has stayed empty."""
     cdef void *frame = PyEval_GetFrame()
     return frame != NULL and (<object>frame).f_code.co_name == function and (<object>frame).f_globals.get("__name__") == module
+
+
+cdef str table_name(values):
+    return values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable"
+
+
+cdef bint is_only_use(values, str module, str function):
+    return suits_wheel(values) and is_called_by(module, function)
+
+
+cdef ndarray with_room_for_kernel(ndarray values):
+    """Raises MemoryError unless the wheel's kernel has room beside our copies of the keys. It would crash if it had not."""
+    cdef size_t rows = len(values), max_keys = max(2 * farside_room() // TABLE_BYTES_EACH, <size_t>MAX_FIRST_TABLE_ROWS)
+    np.empty(rows * sizeof(intptr_t) + (rows if farside_serves_all() else min(rows, max_keys)) * MAX_KERNEL_BYTES_EACH, np.uint8)
+    return values
 
 
 cdef bint must_split(ndarray values, bint is_part, size_t keys_so_far=0):
@@ -57,14 +76,14 @@ cdef ndarray join(ndarray part, list pieces):
 
 cdef ndarray flag(ndarray values, keep, bint is_part):
     if not must_split(values, is_part):
-        return wheel.duplicated(values, keep)
+        return wheel.duplicated(with_room_for_kernel(values) if is_part else values, keep)
     part, pieces = split(values)
     for index in range(len(pieces)):
         pieces[index] = flag(pieces[index], keep, True)
     return join(part, pieces)
 
 
-cdef tuple number(ndarray values, kernel, bint is_part):
+cdef tuple number(ndarray values, kernel, bint is_part, bint is_copy=False):
     """The kernel returns the distinct keys by their first rows, and for each row its key's place among those, or -1."""
     cdef:
         ndarray part, owners, piece, places
@@ -72,7 +91,7 @@ cdef tuple number(ndarray values, kernel, bint is_part):
         char *labels[FARSIDE_MAX_PARTS]
         char *numbers[FARSIDE_MAX_PARTS]
     if not must_split(values, is_part):
-        return kernel(values)
+        return kernel(with_room_for_kernel(values) if is_part or is_copy else values)
     part, pieces = split(values)
     uniques = [None] * len(pieces)
     for index in range(len(pieces)):
@@ -98,19 +117,16 @@ cdef object duplicated_by_wheel(values, keep):
 
 
 cdef object unique_by_wheel(table, values):
-    if not (suits_wheel(values) and is_called_by("pandas.core.algorithms", "unique_with_mask")):
-        return None
     try:
         if must_split(values, False):
-            return values[~flag(values, "first", False)]
+            # The wheel's answer has its table's type: `long` for `long long`, and no metadata.
+            return values.view(values.dtype.name)[~flag(values, "first", False)]
         return getattr(wheel, type(table).__name__)(len(values)).unique(values)
     except MemoryError:
         return None
 
 
 cdef object factorize_by_wheel(table, values, na_value, ignore_na):
-    if not (suits_wheel(values) and is_called_by("pandas.core.algorithms", "factorize_array")):
-        return None
     kind = getattr(wheel, type(table).__name__)
     try:
         return number(values, lambda keys: kind(len(keys)).factorize(keys, na_value=na_value, ignore_na=ignore_na), False)
@@ -119,8 +135,6 @@ cdef object factorize_by_wheel(table, values, na_value, ignore_na):
 
 
 cdef object groups_by_wheel(values):
-    if not (suits_wheel(values) and is_called_by("pandas.core.sorting", "compress_group_index")):
-        return None
     try:
         return number(values, lambda keys: wheel.Int64HashTable(len(keys)).get_labels_groupby(keys)[::-1], False)[::-1]
     except MemoryError:
@@ -134,7 +148,7 @@ cdef object counts_by_wheel(values, dropna):
     cdef farside_keys keys = keys_of(values)
     if keys.width not in (4, 8) or keys.count * TABLE_BYTES_EACH <= farside_room() or not farside_outgrows(keys, SPARSE_TABLE_BYTES_EACH, 0):
         return wheel.value_count(values, dropna)
-    kind = getattr(wheel, values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable")
+    kind = getattr(wheel, table_name(values))
     try:
         uniques, labels = number(values, lambda part: kind(len(part)).factorize(part, ignore_na=dropna), False)
         labels += 1

@@ -31,19 +31,30 @@ cdef object load_wheel(rebuilt):
 cdef object wheel = load_wheel({rebuilt!r})
 """
 
-# In the templates of `hashtable`: where a function's body begins, and what may serve it instead.
+# In the templates of `hashtable`: where a function's body begins, when something else may serve it, and what.
 OFFERS = {
     "func": {
-        r"cpdef duplicated\(.*?\):": "duplicated_by_wheel(values, keep) if mask is None else None",
-        r"cpdef value_count\(.*?\):": "counts_by_wheel(values, dropna) if mask is None else None",
-        r"cpdef ismember\(.*?\):": "members_by_wheel(arr, values)",
+        r"cpdef duplicated\(.*?\):": ("mask is None", "duplicated_by_wheel(values, keep)"),
+        r"cpdef value_count\(.*?\):": ("mask is None", "counts_by_wheel(values, dropna)"),
+        r"cpdef ismember\(.*?\):": ("True", "members_by_wheel(arr, values)"),
     },
     "class": {
-        r'def unique\(self, const \{\{dtype.*?""".*?"""': "unique_by_wheel(self, values.base) if mask is None and not return_inverse else None",
-        r'def factorize\(self, const \{\{dtype.*?""".*?"""': "factorize_by_wheel(self, values.base, na_value, ignore_na) if mask is None else None",
-        r"def get_labels_groupby\(.*?VectorData \*ud": "groups_by_wheel(values.base)",
+        r'def unique\(self, const \{\{dtype.*?""".*?"""': (
+            "mask is None and not return_inverse and is_only_use(values.base, 'pandas.core.algorithms', 'unique_with_mask')",
+            "unique_by_wheel(self, values.base)",
+        ),
+        r'def factorize\(self, const \{\{dtype.*?""".*?"""': (
+            "mask is None and is_only_use(values.base, 'pandas.core.algorithms', 'factorize_array')",
+            "factorize_by_wheel(self, values.base, na_value, ignore_na)",
+        ),
+        r"def get_labels_groupby\(.*?VectorData \*ud": (
+            "is_only_use(values.base, 'pandas.core.sorting', 'compress_group_index')",
+            "groups_by_wheel(values.base)",
+        ),
     },
 }
+# A method's own table is still empty. It gives its room to the wheel's, which does not check that it has any.
+SHRINK_TABLE = "kh_resize_{{dtype}}(self.table, 0)"
 
 # Every use of a merge's `Factorizer` goes to its stand-in, if it has one.
 FACTORIZER = """
@@ -103,10 +114,14 @@ takes.write_text(text)
 for kind, offers in OFFERS.items():
     template, indent = LIBS / f"hashtable_{kind}_helper.pxi.in", "\n" + " " * (4 if kind == "func" else 8)
     text = template.read_text()
-    for head, offer in offers.items():
-        steps = [f"answer = {offer}", "if answer is not None:", "    return answer"]
-        text, count = re.subn(f"(?s){head}", r"\g<0>" + indent + indent.join(steps), text)
+    for head, (condition, offer) in offers.items():
+        steps = [SHRINK_TABLE] * (kind == "class") + [f"answer = {offer}", "if answer is not None:", "    return answer"]
+        lines = [f"if {condition}:", *(f"    {step}" for step in steps)]
+        text, count = re.subn(f"(?s){head}", r"\g<0>" + indent + indent.join(lines), text)
         assert count == 1, head
+    # Nor does a `Factorizer` with a stand-in need a table.
+    text, count = re.subn(r"(self\.table = \{\{name\}\}HashTable\()size_hint", r"\1size_hint if self.stand_in is None else 0", text)
+    assert count == (kind == "class")
     template.write_text(text)
 
 hashtable = LIBS / "hashtable.pyx"

@@ -16,7 +16,9 @@ at = rng.integers(0, COUNT, COUNT)
 
 
 def show(name: str, answer: Any) -> None:
-    print(name, zlib.crc32(np.asarray(answer).tobytes()))
+    array = np.asarray(answer)
+    form = type(answer).__name__, array.dtype.char, array.dtype.byteorder, array.dtype.metadata, array.shape, array.flags.num
+    print(name, zlib.crc32(repr(form).encode() + array.tobytes()))
 
 
 def copies(kind: str) -> None:

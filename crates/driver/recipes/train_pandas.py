@@ -13,7 +13,9 @@ rng = np.random.default_rng(1)
 
 
 def show(name: str, answer: Any) -> None:
-    print(name, zlib.crc32(b"".join(column.to_numpy().tobytes() for _, column in pd.DataFrame(answer).items())))
+    arrays = [answer] if isinstance(answer, np.ndarray) else [column.to_numpy() for _, column in pd.DataFrame(answer).items()]
+    forms = [(array.dtype.char, array.dtype.byteorder, array.dtype.metadata, array.shape, array.flags.num) for array in arrays]
+    print(name, zlib.crc32(repr([type(answer), forms]).encode() + b"".join(array.tobytes() for array in arrays)))
 
 
 def merges(kind: str) -> None:
@@ -77,7 +79,8 @@ def parts(kind: str) -> None:
     table = pd.DataFrame({"one": rng.random(len(column)), "two": pd.array(rng.choice([*range(9), None], len(column)), "Int64")})
     for operation in "sum", "prod", "mean", "var", "min", "max", "first", "last":
         show(f"{operation} by ranges {kind}", getattr(table.groupby(column), operation)().astype("f8"))
-    left = pd.DataFrame({"key": column, "row": column.index})
+    # pandas cannot merge on `unsigned long long`.
+    left = pd.DataFrame({"key": column.to_numpy().view(column.dtype.name) if kind == "Q" else column, "row": column.index})
     for right in left[::7], left[::7].dropna().drop_duplicates("key"):
         for how, is_sorted in ("inner", False), ("left", False), ("outer", False), ("inner", True):
             show(f"{how} merge by parts {kind}", left.merge(right, how, on="key", sort=is_sorted))
@@ -92,5 +95,5 @@ for kind in "?", "i1", "i4", "i8", "f4", "f8":
 if "FARSIDE_PROFILE" not in os.environ:
     for kind in "f4", "f8", "c16":
         corners(kind)
-    for kind in "i2", "i4", "u4", "i8", "u8", "f4", "f8", "M8[s]":
+    for kind in "i2", "i4", "u4", "i8", "u8", "q", "Q", "f4", "f8", "M8[s]":
         parts(kind)

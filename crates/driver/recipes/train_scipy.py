@@ -15,7 +15,8 @@ rng = np.random.default_rng(1)
 
 def show(name: str, *answers: Any) -> None:
     arrays = [array for it in answers for array in ([it.data, it.indices] if sparse.issparse(it) else [np.asarray(it)])]
-    print(name, zlib.crc32(b"".join(array.tobytes() for array in arrays)))
+    forms = [*map(type, answers), *((array.dtype.char, array.shape, array.flags.num) for array in arrays)]
+    print(name, zlib.crc32(repr(forms).encode() + b"".join(array.tobytes() for array in arrays)))
 
 
 # The loops for other types of values and indices take their plans from these.
