@@ -45,6 +45,11 @@ pub fn is_broken(contents: &[u8], section: &str) -> bool {
     seals.any(|seal| seal != OPEN.as_bytes() && seal != closed(&file).as_bytes())
 }
 
+/// Whether any release of `farside-cc` has compiled an object.
+pub fn is_in_object(object: &[u8]) -> bool {
+    crate::section::find(object, IN_OBJECT).is_some_and(|text| memchr::memmem::find(text, PREFIX.as_bytes()).is_some())
+}
+
 /// Whether another release of `farside-cc` has compiled an object, or any of those that were joined in it.
 pub fn is_of_another_release(object: &[u8]) -> bool {
     let text = crate::section::find(object, IN_OBJECT).unwrap_or_default();

@@ -15,6 +15,7 @@ use super::bundle::{Bundle, Part};
 use super::line::{self, REPORTS, Word};
 use super::member;
 use super::named::{self, Named};
+use crate::seal;
 
 /// Files here are installed, not built, and are expected to be there still when the program is tuned.
 const SYSTEM_FOLDERS: &[&str] = &["/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib"];
@@ -150,7 +151,8 @@ impl Collector {
         let has_ending = |ending| path.extension().is_some_and(|extension| extension == ending);
         let is_objects = has_ending("o") || (has_ending("a") && self.mode.is_whole_archive);
         // The symbols of a binary input are named after its path, so it cannot be moved.
-        if (is_system(path) && !is_objects) || self.mode.is_binary {
+        let is_only_named = is_system(path) && !is_objects && !has_our_bitcode(path);
+        if is_only_named || self.mode.is_binary {
             self.name(path);
             return None;
         }
@@ -201,6 +203,21 @@ impl Collector {
 /// Whether a file or a folder is the machine's, and so is named and not stored.
 pub fn is_system(path: &Path) -> bool {
     SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder))
+}
+
+/// Whether a file is an archive or an object that `farside-cc` has compiled for LTO. A link may compile that, and tuning must then too.
+fn has_our_bitcode(path: &Path) -> bool {
+    let is_ours = |contents: &[u8]| member::offers_bitcode(contents) && seal::is_in_object(contents);
+    objects_in(path).iter().any(|part| matches!(part, Part::Object { contents, .. } if is_ours(contents)))
+}
+
+/// The objects in an archive, or the file itself if that is an object.
+pub fn objects_in(path: &Path) -> Vec<Part> {
+    let contents = if has_type(path, ET_DYN) { Vec::new() } else { std::fs::read(path).unwrap_or_default() };
+    match ArchiveFile::parse(&*contents) {
+        Ok(archive) => Collector::default().members(&archive, &contents, path).unwrap_or_default(),
+        Err(_) => Vec::from_iter(Collector::default().object(path, &contents, None)),
+    }
 }
 
 /// Whether a file is an ELF file of this `kind`.

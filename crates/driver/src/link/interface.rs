@@ -10,6 +10,7 @@ use object::read::elf::{Dyn, ElfFile64, ElfSymbol64};
 use object::{LittleEndian, Object, ObjectSection, ObjectSymbol, ObjectSymbolTable, RelocationFlags, elf};
 
 use super::member::is_vector_function;
+use super::origin::{self, Origin};
 use super::structors::Structors;
 
 type File<'a> = ElfFile64<'a, LittleEndian>;
@@ -34,6 +35,8 @@ pub struct Interface {
     pub library_path: Vec<String>,
     /// That path is a `DT_RPATH`, which comes before `LD_LIBRARY_PATH` and serves its libraries too.
     pub path_is_inherited: bool,
+    /// What a `$ORIGIN` stands for that its code gives to `dlopen`. It is that token, unless the file was tuned into another folder.
+    pub(super) origin_in_code: String,
     /// Its own definitions that it reaches through the loader, so that another file can replace them. Weak ones are left
     /// out: either the compiler knows that they may be replaced, or C++ says that all copies are alike.
     pub replaceable: HashSet<String>,
@@ -58,12 +61,16 @@ pub struct Interface {
 }
 
 impl Interface {
+    /// Where a file has its [`Self::origin_in_code`], if that is not the usual one.
+    pub(super) const ORIGIN_SECTION: &'static str = ".farside.origin";
+
     /// Reads a linked file.
     pub fn of(contents: &[u8]) -> Result<Self> {
         let file = File::parse(contents)?;
         let interpreter = file.section_by_name(".interp").map(|section| section.data()).transpose()?;
         let interpreter = interpreter.map(|path| text(path).trim_end_matches('\0').to_owned());
-        let mut interface = Self { interpreter, ..Self::default() };
+        let origin_in_code = crate::section::find(contents, Self::ORIGIN_SECTION).map_or(origin::TOKEN.into(), text);
+        let mut interface = Self { interpreter, origin_in_code, ..Self::default() };
         interface.read_dynamic_section(&file)?;
         interface.read_symbols(&file)?;
         let unloaded = file.sections().filter(|it| it.address() == 0 && it.size() > 0);
@@ -139,6 +146,20 @@ impl Interface {
             self.imports.get(name).is_some_and(|versions| !versions.is_empty())
                 || libraries.iter().any(|library| library.symbols.contains(name))
         })
+    }
+
+    /// The interface of a file that loads the same libraries from another folder.
+    pub(super) fn moved(&self, origin: &Origin) -> Result<Self> {
+        let mut moved = self.clone();
+        let in_code = self.opens_libraries().then_some(&mut moved.origin_in_code);
+        for text in moved.needed.iter_mut().chain(&mut moved.library_path).chain(in_code) {
+            *text = origin.apply(text)?;
+        }
+        Ok(moved)
+    }
+
+    fn opens_libraries(&self) -> bool {
+        origin::OPENERS.iter().any(|&name| self.imports.contains_key(name))
     }
 
     /// The names that it exports, and `other` does not.

@@ -9,6 +9,7 @@ mod interface;
 mod line;
 mod member;
 mod named;
+pub(crate) mod origin;
 pub(crate) mod passes;
 mod relink;
 pub(crate) mod response;
@@ -31,6 +32,7 @@ pub use bundle::{Bundle, Part};
 pub use interface::Interface;
 use line::Product;
 pub(crate) use member::{FULL_LTO_FLAG, INTEL_FLAG, UNOPTIMISED_FLAG, hide_bitcode};
+pub use origin::Origin;
 pub use relink::{ORDINARY_IMPORT_INSTRUCTIONS, Relink};
 pub use unit::{Unit, in_parallel, side_by_side};
 
@@ -64,21 +66,18 @@ pub fn main() -> Result<ExitCode> {
     copy_pipes(&mut users, work.path())?;
     crates::settle(&mut users, work.path())?;
     let is_like_gnu = env::var_os(USER_LLD_VARIABLE).is_none();
+    if is_like_gnu {
+        users.splice(..0, gnu::DEFAULTS.map(OsString::from));
+        users.extend(gnu::library_paths(&users));
+    }
     let without_lto: Vec<_> = users.iter().filter(|argument| *argument != "--fat-lto-objects").cloned().collect();
     let as_compiled = env::var_os(USER_LTO_VARIABLE).map(|_| input::collect(&line::parse(&without_lto)));
-    if let Some(name) = as_compiled.as_ref().and_then(|bundle| of_other_releases(bundle, member::offers_bitcode).next())
-    {
-        bail!("{name} was compiled with -flto by another release of Farside; compile it again");
-    }
+    as_compiled.as_ref().map(refuse_old_bitcode).transpose()?;
     let lto_inputs = as_compiled.filter(|bundle| !bundle.has_unreadable_bitcode());
     let is_lto = lto_inputs.is_some();
     let moves_constructors = lto_inputs.is_some_and(|bundle| gnu::lto_moves_constructors(&bundle));
     if !is_lto {
         users = without_lto;
-    }
-    if is_like_gnu {
-        users.splice(..0, gnu::DEFAULTS.map(OsString::from));
-        users.extend(gnu::library_paths(&users));
     }
     let product = line::product(&line::parse(&users));
     let runtime = if product == Product::Executable { runtime_arguments()? } else { Vec::new() };
@@ -97,7 +96,7 @@ pub fn main() -> Result<ExitCode> {
     let words = line::parse(&users);
     let bundle = input::collect(&words);
     coroutines::warn(&bundle);
-    if let Some(name) = of_other_releases(&bundle, |_| true).next() {
+    if let Some(name) = of_other_releases(&bundle.parts, |_| true).next() {
         eprintln!("farside-ld: warning: {name} was compiled by another release of Farside; build again from clean");
     }
     let stored = (product != Product::Other).then(|| bundle.to_bytes()).transpose()?;
@@ -111,9 +110,23 @@ pub fn main() -> Result<ExitCode> {
     Ok(toolchain::exit_code(status))
 }
 
+/// Fails if a link with LTO might compile another release's bitcode, even from a file that only a linker script names.
+fn refuse_old_bitcode(bundle: &Bundle) -> Result<()> {
+    let named = bundle.parts.iter().flat_map(|part| match part {
+        Part::Named(file) => input::objects_in(file.path()),
+        _ => Vec::new(),
+    });
+    for parts in [&bundle.parts, &named.collect()] {
+        if let Some(name) = of_other_releases(parts, member::offers_bitcode).next() {
+            bail!("{name} was compiled with -flto by another release of Farside; compile it again");
+        }
+    }
+    Ok(())
+}
+
 /// The names of the objects that another release has compiled, and for whose contents `is_meant` holds.
-fn of_other_releases(bundle: &Bundle, is_meant: fn(&[u8]) -> bool) -> impl Iterator<Item = String> {
-    bundle.parts.iter().filter_map(move |part| match part {
+fn of_other_releases(parts: &[Part], is_meant: fn(&[u8]) -> bool) -> impl Iterator<Item = String> {
+    parts.iter().filter_map(move |part| match part {
         Part::Object { name, contents, archive, .. } if seal::is_of_another_release(contents) && is_meant(contents) => {
             Some(archive.as_ref().map_or_else(|| name.clone(), |archive| format!("{archive}({name})")))
         }

@@ -20,6 +20,11 @@ impl Named {
         (!may_differ).then(|| Self { path: path.into(), digest: XxHash3_64::oneshot(contents) })
     }
 
+    /// Where it was.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Fails unless the file is still the same.
     pub fn check(&self) -> Result<()> {
         ensure!(

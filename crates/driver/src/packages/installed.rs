@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use super::survey::Use;
-use crate::link::Interface;
+use crate::link::{Interface, origin};
 
 /// An installed distribution of which the run has loaded some library.
 pub struct Installed {
@@ -76,9 +76,8 @@ impl Installed {
         let contents = fs::read(self.site.join(path)).unwrap_or_default();
         let is_own = |name: &String| self.libraries().any(|other| other.rsplit('/').next() == Some(name));
         memchr::memmem::find(&contents, b"\0PyInit_").is_some()
-            && Interface::of(&contents).is_ok_and(|it| {
-                !it.needed.iter().any(is_own) && !it.library_path.iter().any(|folder| folder.contains("ORIGIN"))
-            })
+            && !origin::is_named_in(&contents)
+            && Interface::of(&contents).is_ok_and(|it| !it.needed.iter().any(is_own))
     }
 }
 

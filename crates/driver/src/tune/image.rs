@@ -4,7 +4,7 @@
 //! compiled once, as an ordinary build would, and serves both the profiled image and the tuned one.
 
 use std::collections::{HashMap, HashSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use farside_pass::{Calls, Cycles, GrowthPaths, Module, Partition};
@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use super::net::Again;
 use super::program::Program;
-use crate::link::{Bundle, ORDINARY_IMPORT_INSTRUCTIONS, Relink, Unit, in_parallel};
+use crate::link::{Bundle, ORDINARY_IMPORT_INSTRUCTIONS, Origin, Relink, Unit, in_parallel};
 use crate::progress::Progress;
 
 /// A module of a large image is compiled in one piece for each such fraction of the image that it holds.
@@ -44,8 +44,6 @@ pub struct Image<'a> {
     /// Whether it has so much code that only a part should be tuned.
     pub is_large: bool,
     relink: Relink,
-    /// Where its own shared libraries are.
-    search_path: Vec<String>,
     /// The allocator's functions that any of its objects or shared libraries defines, with or without bitcode.
     allocators: Vec<String>,
     /// As they were linked, and after [`Self::canonicalise`] their hot parts in canonical form.
@@ -84,7 +82,7 @@ impl<'a> Image<'a> {
     /// Finds the live modules of `program`. Each later stage's IR is written to `keep`.
     pub fn unpack(program: &'a Program, bundle: Bundle, is_large: bool, keep: Option<PathBuf>) -> Result<Self> {
         let libraries = program.libraries()?;
-        let relink = Relink::unpack(bundle, program.interface()?, &libraries)?;
+        let relink = Relink::unpack(bundle, program.interface()?, &libraries, &Origin::of(&program.path)?)?;
         let (units, whole) = in_parallel(&relink.resolve(farside_pass::MAX_CALLEE_INSTRUCTIONS)?, |unit| {
             let module = Module::parse(&unit.contents)?;
             farside_pass::forget_types(&module);
@@ -93,9 +91,6 @@ impl<'a> Image<'a> {
             }
             Ok((module.to_bitcode(), (program.is_library && module.binds_own_exports()).then(|| unit.name.clone())))
         })?;
-        // An instrumented program runs from a temporary folder, where `$ORIGIN` would not find its libraries.
-        let folders = libraries.values().filter_map(|path| path.parent());
-        let search_path = folders.map(|folder| folder.display().to_string()).collect();
         let libraries = libraries.values().map(|path| (path.clone(), path.clone()));
         let mut allocators = Vec::new();
         for (origin, path) in relink.objects().chain(libraries) {
@@ -107,7 +102,6 @@ impl<'a> Image<'a> {
             program,
             is_large,
             relink,
-            search_path,
             allocators,
             units,
             last_passes,
@@ -346,12 +340,14 @@ impl<'a> Image<'a> {
 
     /// Links an image that is run only during tuning, and returns its path.
     pub fn link_instrumented(&self, objects: &[Unit]) -> Result<PathBuf> {
-        self.relink.link_temporary(objects.iter().chain(&self.cold_objects), &self.search_path, self.program.is_library)
+        let origin = Origin::of(&self.program.path)?;
+        self.relink.link_temporary(objects.iter().chain(&self.cold_objects), &origin, self.program.is_library)
     }
 
-    /// Links the tuned image, with `sections` in it, and returns its path in a temporary folder.
-    pub fn link_tuned(&self, objects: &[Unit], sections: &[(&str, &[u8])]) -> Result<PathBuf> {
-        let linked = self.relink.link(objects.iter().chain(&self.cold_objects), sections);
+    /// Links the tuned image, with `sections` in it, to be written to `output`. Returns its path in a temporary folder.
+    pub fn link_tuned(&self, objects: &[Unit], sections: &[(&str, &[u8])], output: &Path) -> Result<PathBuf> {
+        let origin = Origin::seen_from(output, &self.program.path)?;
+        let linked = self.relink.link(objects.iter().chain(&self.cold_objects), sections, &origin);
         linked.with_context(|| format!("cannot link {} again as it was, so nothing is written", self.program.name()))
     }
 

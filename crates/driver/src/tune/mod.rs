@@ -239,7 +239,7 @@ impl Tune {
             (None, None) => self.profile_and_plan(&images, workload, coverage.as_ref(), progress)?,
         };
         self.keep("plan.json", || KeptPlan::new(plan.clone(), scope, &contents.code).to_bytes())?;
-        self.write(&images, plan, &contents, files.iter().map(|&(_, path)| path), progress)
+        self.write(&images, plan, &contents, &Vec::from_iter(files.iter().map(|&(_, path)| path)), progress)
     }
 
     /// Finds a mistyped path before the work is done, not after.
@@ -326,12 +326,12 @@ impl Tune {
     }
 
     /// Writes each tuned image to its path in `outputs`. Returns the report of them all.
-    fn write<'a>(
+    fn write(
         &self,
         images: &[Image],
         plan: Plan,
         all: &Contents,
-        outputs: impl Iterator<Item = &'a Path>,
+        outputs: &[&Path],
         progress: &Progress,
     ) -> Result<Report> {
         progress.step("rewriting the loops");
@@ -347,11 +347,11 @@ impl Tune {
         let report = Report { plan, remarks: remarks.concat() };
         let stored = report.to_bytes();
         self.keep("report.json", || stored.clone())?;
-        let linked = side_by_side(images.iter().zip(objects), |(image, objects)| {
+        let linked = side_by_side(images.iter().zip(objects).zip(outputs), |((image, objects), output)| {
             let sections = [(Bundle::SECTION, image.program.bundle()?), (Report::ELF_SECTION, &stored)];
-            image.link_tuned(&objects, &sections)
+            image.link_tuned(&objects, &sections, output)
         })?;
-        for ((path, tuned), Image { program, .. }) in outputs.zip(linked).zip(images) {
+        for ((path, tuned), Image { program, .. }) in outputs.iter().zip(linked).zip(images) {
             program.publish(&tuned, path).with_context(|| format!("cannot write {}", path.display()))?;
         }
         Ok(report)

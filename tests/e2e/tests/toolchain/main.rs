@@ -5,6 +5,7 @@ mod changed_inputs;
 mod guides;
 mod libraries;
 mod linkers;
+mod origins;
 mod packages;
 mod planning;
 mod relinking;

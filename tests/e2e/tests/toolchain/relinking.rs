@@ -818,6 +818,25 @@ fn the_bitcode_of_another_releases_object_is_never_compiled() {
 }
 
 #[test]
+fn an_installed_archives_bitcode_is_tuned_as_it_was_linked_unless_it_is_another_releases() {
+    if command("unshare").args(["--map-root-user", "--mount", "true"]).finish().status != 0 {
+        return skip("no mount namespace can be made");
+    }
+    let script = "cp $0/* .; mkdir local; mount --bind local /usr/local/lib
+                  farside-cc -O2 -flto=thin -c main.c sum.c weight.c; llvm-ar-22 rc local/libsum.a sum.o
+                  farside-cc -flto=thin main.o weight.o -lsum -o job; farside tune --keep kept -- ./job > log; ls kept/*-sum.o.0-input.ll
+                  LC_ALL=C sed -i -E 's/(farside-seal=.{16})@/\\1 /' local/libsum.a
+                  echo 'INPUT(/usr/local/lib/libsum.a)' > local/libscript.so
+                  for input in -lsum '-fuse-ld=lld /usr/local/lib/libsum.a' -lscript; do
+                    farside-cc -flto=thin main.o weight.o $input -o job 2>&1 || true
+                  done";
+    let (folder, mut shell) = (scratch(), command("unshare"));
+    shell.args(["--map-root-user", "--mount", "sh", "-ec", script]).arg(root().join("tests/programs/build/links"));
+    let printed = shell.current_dir(&folder).success();
+    assert_eq!(printed.matches("libsum.a(sum.o) was compiled with -flto by another release").count(), 3, "{printed}");
+}
+
+#[test]
 fn tables_and_powers_that_the_users_own_lto_computes() {
     same_as_stock(
         "echo '#include <math.h>

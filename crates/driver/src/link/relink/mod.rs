@@ -11,6 +11,7 @@ mod arithmetic;
 mod changes;
 mod frames;
 mod loose;
+mod origin;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
@@ -29,6 +30,7 @@ use tempfile::TempDir;
 use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
+use super::origin::Origin;
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
 use super::{SEAL, STOP_AFTER_IMPORTS, USUAL_HOMES, lld, member, named, runtime_library, unwinding};
@@ -84,15 +86,23 @@ pub struct Relink {
     first_line: Vec<OsString>,
     /// Where the shared libraries that it loads are now.
     libraries: Vec<PathBuf>,
+    /// Those that it needs by a name with `$ORIGIN`.
+    found_by_origin: HashMap<String, PathBuf>,
     /// The options and the shared libraries.
     rest: Vec<OsString>,
 }
 
 impl Relink {
     /// Unpacks `bundle`, whose link made a file with the interface `first`. `libraries` gives the paths of the shared
-    /// libraries that the file loads.
-    pub fn unpack(bundle: Bundle, first: Interface, libraries: &HashMap<String, PathBuf>) -> Result<Self> {
+    /// libraries that the file loads, and `origin` its folder.
+    pub fn unpack(
+        bundle: Bundle,
+        first: Interface,
+        libraries: &HashMap<String, PathBuf>,
+        origin: &Origin,
+    ) -> Result<Self> {
         let mut relink = Self::empty(&bundle, first)?;
+        relink.find_by_origin(origin)?;
         let runtime = || toolchain::runtime_folder().map(|folder| folder.join(RUNTIME_LIBRARY));
         let mut whole_line = if relink.is_library { Vec::new() } else { vec![runtime()?.into()] };
         for (index, part) in bundle.parts.into_iter().enumerate() {
@@ -140,8 +150,19 @@ impl Relink {
 
     fn empty(bundle: &Bundle, first: Interface) -> Result<Self> {
         let (work, is_library) = (crate::scratch::folder()?, bundle.is_library());
-        let (kept_as_built, copies, inputs, first_line, libraries, rest) = Default::default();
-        Ok(Self { kept_as_built, work, first, copies, is_library, inputs, first_line, libraries, rest })
+        let (kept_as_built, copies, inputs, first_line, libraries, found_by_origin, rest) = Default::default();
+        Ok(Self {
+            kept_as_built,
+            work,
+            first,
+            copies,
+            is_library,
+            inputs,
+            first_line,
+            libraries,
+            found_by_origin,
+            rest,
+        })
     }
 
     /// The symbols to which the link line gives another meaning, by `--wrap` or `--defsym`.
@@ -233,6 +254,9 @@ impl Relink {
 
     /// What has lld link to a library by the loader's `name` for it. Without a `path` it is one of the system's.
     fn shared_library(&self, name: &str, path: Option<&PathBuf>) -> Result<Vec<OsString>> {
+        if self.found_by_origin.contains_key(name) {
+            return Ok(vec![self.copy_to_link(name).into()]);
+        }
         // The loader takes a name with a slash as a path, and so does lld.
         if name.contains('/') {
             return Ok(vec![name.into()]);
@@ -396,9 +420,15 @@ impl Relink {
     }
 
     /// The second half. `objects` are what became of the modules, any number for each; `sections` are carried along, unloaded.
-    /// Returns the path of a file that is the same to other files as the first link's, and fails if it is not.
-    pub fn link<'a>(&self, objects: impl IntoIterator<Item = &'a Unit>, sections: &[(&str, &[u8])]) -> Result<PathBuf> {
-        let mut path = self.first.library_path.clone();
+    /// Returns the path of a file that is the same to other files as the first link's, once it lies where `origin` says. Fails if it is not.
+    pub fn link<'a>(
+        &self,
+        objects: impl IntoIterator<Item = &'a Unit>,
+        sections: &[(&str, &[u8])],
+        origin: &Origin,
+    ) -> Result<PathBuf> {
+        let moved = self.first.moved(origin)?;
+        let mut path = moved.library_path.clone();
         // A tuned library does without the runtime.
         if !self.is_library {
             let runtime = toolchain::runtime_folder()?.display().to_string();
@@ -407,10 +437,11 @@ impl Relink {
         }
         let mut copies = self.copies.clone();
         let objects = objects.into_iter().inspect(|object| copies.extend(member::copies(&object.contents)));
-        let line = self.second_line(objects, sections, &path, !self.is_library)?;
+        let mut line = self.second_line(objects, sections, &path, !self.is_library)?;
+        line.extend(self.follow_origin(&moved)?);
         let output = self.link_as("linked", &line)?;
         let second = Interface::of(&fs::read(&output)?)?.without(&copies);
-        self.first.clone().without(&copies).check(&second)?;
+        moved.without(&copies).check(&second)?;
         self.check_changes(&second)?;
         if !self.first.structors.are_distinct() {
             self.structors_of(&self.first_line)?.check(&self.structors_of(&line)?)?;
@@ -435,16 +466,20 @@ impl Relink {
     /// Marks what [`Self::link_temporary`] has made.
     pub const TEMPORARY_SECTION: &'static str = ".gnu.warning_farside_temporary";
 
-    /// The second half, for a file that is only run here and now. It also looks for libraries in `folders`.
+    /// The second half, for a file that is only run here and now. `origin` is the first file's folder.
     pub fn link_temporary<'a>(
         &self,
         objects: impl IntoIterator<Item = &'a Unit>,
-        folders: &[String],
+        origin: &Origin,
         is_library: bool,
     ) -> Result<PathBuf> {
         let runtime = toolchain::runtime_folder()?.display().to_string();
-        let library_path = [&[runtime], &self.first.library_path[..], folders].concat();
+        // A library runs in the original's place. So does a program, if that folder can be written.
+        let stays = is_library || !origin.is_expressible() || self.redefines_an_opener();
+        let moved = if stays { self.first.clone() } else { self.first.moved(origin)? };
+        let library_path = [&[runtime], &moved.library_path[..]].concat();
         let mut line = self.second_line(objects, &[(Self::TEMPORARY_SECTION, b"\n")], &library_path, !is_library)?;
+        line.extend(self.follow_origin(&moved)?);
         if is_library {
             use farside_abi::profile::{ACCESS, BULK, ENTER};
             let probes = Module::parse(include_bytes!("library_probes.ll"))?.into_object()?;
@@ -580,15 +615,16 @@ mod tests {
         let line = ["-shared", option, &path("one"), &path("two"), "-o", &path("first")].map(OsString::from);
         toolchain::capture(&mut lld(&line, folder.path()).unwrap()).unwrap();
         let first = Interface::of(&fs::read(path("first")).unwrap()).unwrap();
-        let mut relink = Relink::unpack(input::collect(&line::parse(&line)), first, &HashMap::new()).unwrap();
+        let mut relink =
+            Relink::unpack(input::collect(&line::parse(&line)), first, &HashMap::new(), &Origin::unmoved()).unwrap();
 
         let mut objects = relink.resolve(0).unwrap();
         for object in &mut objects {
             object.contents = Module::parse(&object.contents).unwrap().into_object().unwrap();
         }
-        relink.link(&objects, &[]).unwrap();
+        relink.link(&objects, &[], &Origin::unmoved()).unwrap();
         relink.inputs.reverse();
-        let error = relink.link(&objects, &[]).unwrap_err().to_string();
+        let error = relink.link(&objects, &[], &Origin::unmoved()).unwrap_err().to_string();
         assert!(error.contains("in the turn of"), "{flags} {option}: {error}");
     }
 
