@@ -123,9 +123,9 @@ impl Value {
         (self.is_load() || self.is_store()) && ffi!(LLVMGetVolatile(self.0)) != 0
     }
 
-    /// The alignment that a load or a store promises.
+    /// The alignment that a load, a store or an alloca promises.
     pub fn alignment(self) -> u32 {
-        assert!(self.is_load() || self.is_store());
+        assert!(self.is_load() || self.is_store() || self.is(LLVMIsAAllocaInst));
         ffi!(LLVMGetAlignment(self.0))
     }
 

@@ -12,13 +12,15 @@
 //!
 //! That sweeps the whole range at each level. Its own code is given parts of the range instead, by a [`schedule`]. So each merge has the
 //! same elements at the same addresses, and only the order of merges that share no byte changes. Nobody can see that order if they
-//! are [confined](is_confined) to their elements, and the runtime says that the array is far and that the program handles no faults.
+//! are [confined](is_confined) to their ranges and [read no neighbour](extent), and the runtime says that the array is far and that the program handles no faults.
 //!
 //! Clang has optimised the template already. Either it is [a function](WholeFunction), or it has been inlined and [its three
 //! calls](Calls) are left. Any other shape is left alone. The parts run as plain copies: they work in place, on pages that are local or
 //! are swept.
 
+mod extent;
 mod schedule;
+mod terminators;
 
 use std::collections::HashMap;
 
@@ -27,6 +29,7 @@ use crate::analysis::known::Known;
 use crate::analysis::loops::{Loop, Loops};
 use crate::frames::{frozen::is_frozen, plain};
 use crate::ir::{Block, Builder, Function, Opcode, Predicate, Unit, Value};
+use extent::{LOOPS_OF_A_LEVEL, keeps_to_elements};
 use schedule::{CHUNK_ELEMENTS, Part, Steps};
 
 /// The symbols of the templates, up to their arguments.
@@ -44,16 +47,17 @@ pub fn go_depth_first(unit: Unit) {
         let name = function.name();
         let is_instance =
             |template: &str| CONTIGUOUS.iter().any(|first| name.starts_with(&format!("{template}{first}")));
+        terminators::terminate_copies(function);
         if is_instance(SORT_WITH_BUFFER) {
             if let Some((_, width)) = element_count(function)
-                && let Some(steps) = WholeFunction::split(function)
+                && let Some(steps) = WholeFunction::split(function, width)
             {
                 steps.replace(function, width);
             }
         } else if is_instance(SORT_BOTH_HALVES)
             && let Some((_, width)) = element_count(function)
         {
-            while let Some(calls) = Calls::find(function) {
+            while let Some(calls) = Calls::find(function, width) {
                 calls.replace(width);
             }
         }
@@ -114,8 +118,13 @@ struct WholeFunction {
 }
 
 impl WholeFunction {
-    fn split(function: Function) -> Option<Self> {
-        Self::levels(function, &Loops::new(function)).filter(|_| is_confined(function, &function.parameters()[..3]))?;
+    fn split(function: Function, width: u64) -> Option<Self> {
+        let merges = Self::levels(function, &Loops::new(function))?.instructions();
+        if !is_confined(function, &function.parameters()[..3])
+            || !keeps_to_elements(function, &merges, 1 + LOOPS_OF_A_LEVEL, width)
+        {
+            return None;
+        }
         let unit = function.unit();
         let (chunks, level) = (function.copy("chunks"), function.copy_with_more("level", &[unit.int(64)]));
 
@@ -234,9 +243,9 @@ struct Calls {
 }
 
 impl Calls {
-    fn find(function: Function) -> Option<Self> {
+    fn find(function: Function, width: u64) -> Option<Self> {
         let loops = Loops::new(function);
-        loops.outermost().find_map(|levels| Self::of(&loops, levels))
+        loops.outermost().find_map(|levels| Self::of(&loops, levels).filter(|calls| calls.keep_to_elements(width)))
     }
 
     fn of(loops: &Loops, levels: &Loop) -> Option<Self> {
@@ -266,6 +275,11 @@ impl Calls {
             to_buffer,
             to_array,
         })
+    }
+
+    fn keep_to_elements(&self, width: u64) -> bool {
+        let merges = [self.to_buffer, self.to_array].map(|call| call.callee().expect("a direct call"));
+        merges.into_iter().all(|merge| keeps_to_elements(merge, &merge.instructions(), LOOPS_OF_A_LEVEL, width))
     }
 
     /// The loop over the levels is left empty.

@@ -57,6 +57,23 @@ fn a_stable_sort_of_any_length_makes_the_librarys_merges() {
 }
 
 #[test]
+fn a_comparator_that_reads_beyond_its_element_finds_the_stock_builds_neighbour() {
+    let program = Program::compile("sorts/neighbours.cpp", &["-w"]);
+    check(&cluster(), &program, &program.tune(&["20000"]), &["1000000"]);
+}
+
+#[test]
+fn the_librarys_copy_of_an_element_ends_its_last_text() {
+    let program = Program::compile("sorts/full_fields.cpp", &["-w"]);
+    let tuned = program.tune(&["2000000"]);
+    let expected = command(&program.stock).args(["200000", "by hand"]).success();
+    assert_eq!(command(&tuned).arg("200000").success(), expected);
+    for version in ["--without=governor", "--governor=general"] {
+        assert_eq!(cluster().run(&["--local-memory=48MiB", version], &tuned).arg("200000").success(), expected);
+    }
+}
+
+#[test]
 fn a_stable_sort_sweeps_far_memory_only_for_its_last_levels() {
     let (program, tuned) = merges();
     for case in ["operator", "lambda"] {
