@@ -16,11 +16,13 @@ import numpy as np
 import pandas as pd
 
 ROWS = 1_800_000
-MIB_LEFT = range(8, 264, 12)
+MIB_LEFT = range(8, 300, 12)
 
 keys = np.random.default_rng(1).permutation(ROWS)
 column, nullable = pd.Series(keys, copy=False), pd.Series(keys, dtype="Int64")
 frame = pd.DataFrame({"key": column})
+known_groups = column.groupby(pd.Categorical.from_codes(keys // 2, pd.RangeIndex(ROWS // 2)), observed=False)
+known_groups.size()
 
 OPERATIONS: dict[str, Callable[[], object]] = {
     "duplicated": lambda: column.duplicated().to_numpy(),
@@ -31,6 +33,9 @@ OPERATIONS: dict[str, Callable[[], object]] = {
     "isin": lambda: column[:9].isin(keys).to_numpy(),
     "value_counts": lambda: column.value_counts(sort=False).to_numpy(),
     "merge": lambda: frame[:9].merge(frame, on="key").to_numpy(),
+    "merge-of-many": lambda: frame.merge(frame[::2], on="key").to_numpy(),
+    "outer-merge": lambda: frame.merge(frame[::2], "outer", on="key").to_numpy(),
+    "sum-of-known-groups": lambda: known_groups.sum().to_numpy(),
     "sum": lambda: column.groupby(keys, sort=False).sum().to_numpy(),
     "argsort": lambda: [keys.argsort(), keys.argsort(kind="stable")][0][:9],
 }

@@ -33,6 +33,8 @@ cdef list split_by_range(dict whole):
         changes = farside_classify_by_range(<intptr_t *>labels.data, count, step, <uint8_t *>part.data, <intptr_t *>sizes.data)
     if changes * ORDERLY_ROWS < count and not farside_serves_all():
         return [whole]
+    # This is held until the rows have been dealt, so that the kernel then has room for a range's accumulators. Its counts have 8 bytes.
+    room_for_kernel = np.empty((ACCUMULATORS, step, whole["out"].shape[1]), np.int64)
     ranges = [dict(whole, labels=np.empty(size, np.intp)) for size in sizes]
     deal(labels, part, [arguments["labels"] for arguments in ranges])
     for name in "values", "mask":

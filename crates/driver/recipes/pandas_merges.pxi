@@ -32,20 +32,38 @@ cdef class MergeKeys:
             if not (suits_wheel(values) and must_split(values, False, self.whole.get_count())):
                 return self.whole.factorize(values)
             self.keys, self.whole = self.whole.uniques.to_array(), None
-        self.keys, labels = self.number_with(values)
-        return labels
+        try:
+            self.keys, labels = self.number_with(values)
+            return labels
+        except MemoryError:
+            return self.without_parts().factorize(values)
 
     def lookup(self, values, mask):
-        labels = self.number_with(values)[1]
-        labels[labels >= len(self.keys)] = -1
-        return labels
+        try:
+            return self.lookup_by_parts(values)
+        except MemoryError:
+            return self.without_parts().table.lookup(values)
 
     def hash_inner_join(self, values, mask):
         if self.whole is not None:
             return self.whole.hash_inner_join(values)
-        labels = self.lookup(values, mask)
-        is_found = labels != -1
-        return labels[is_found], np.flatnonzero(is_found)
+        try:
+            return found_in(self.lookup_by_parts(values))
+        except MemoryError:
+            return self.without_parts().hash_inner_join(values)
+
+    cdef ndarray lookup_by_parts(self, values):
+        labels = self.number_with(values)[1]
+        labels[labels >= len(self.keys)] = -1
+        return labels
+
+    cdef object without_parts(self):
+        """Goes on with a rebuilt `Factorizer`, which needs no more memory than the wheel's, and checks that it has it."""
+        cdef Factorizer rebuilt = globals()[self.kind.__name__](0)
+        rebuilt.stand_in = None
+        (<object>rebuilt).factorize(self.keys)
+        self.keys, self.whole = None, rebuilt
+        return rebuilt
 
     def number_by_wheel(self, keys):
         factorizer = self.kind(len(keys))
@@ -55,11 +73,13 @@ cdef class MergeKeys:
     cdef tuple number_with(self, ndarray values):
         """Returns the keys so far followed by the new ones, and the numbers of `values`. The former keep theirs, as they come first."""
         cdef ndarray rows = np.concatenate([self.keys, values]) if len(self.keys) else values
-        try:
-            keys, labels = number(rows, self.number_by_wheel, False, is_copy=True)
-        except MemoryError:
-            keys, labels = globals()[table_name(rows)](len(rows)).factorize(rows)
+        keys, labels = number(rows, self.number_by_wheel, False, is_copy=True)
         return keys, labels[len(self.keys):]
+
+
+cdef tuple found_in(labels):
+    is_found = labels != -1
+    return labels[is_found], np.flatnonzero(is_found)
 
 
 cdef object merge_keys_for(factorizer, size_hint, bint uses_mask):

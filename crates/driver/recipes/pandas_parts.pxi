@@ -27,10 +27,6 @@ cdef bint is_called_by(str module, str function):
     return frame != NULL and (<object>frame).f_code.co_name == function and (<object>frame).f_globals.get("__name__") == module
 
 
-cdef str table_name(values):
-    return values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable"
-
-
 cdef bint is_only_use(values, str module, str function):
     return suits_wheel(values) and is_called_by(module, function)
 
@@ -148,7 +144,7 @@ cdef object counts_by_wheel(values, dropna):
     cdef farside_keys keys = keys_of(values)
     if keys.width not in (4, 8) or keys.count * TABLE_BYTES_EACH <= farside_room() or not farside_outgrows(keys, SPARSE_TABLE_BYTES_EACH, 0):
         return wheel.value_count(values, dropna)
-    kind = getattr(wheel, table_name(values))
+    kind = getattr(wheel, values.dtype.name.capitalize().replace("Ui", "UI") + "HashTable")
     try:
         uniques, labels = number(values, lambda part: kind(len(part)).factorize(part, ignore_na=dropna), False)
         labels += 1
