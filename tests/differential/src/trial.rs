@@ -74,8 +74,6 @@ impl Bench {
         command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
         // A rewrite that does not verify must fail the tuning, and not merely leave its function as it was.
         command.env("STRICT_FARSIDE_REWRITES", "1");
-        // The programs' fibers have room to spare, and are there to leave rewritten loops.
-        command.env("FARSIDE_TUNED_FIBERS", "true");
         let output = command.output().context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));
@@ -180,8 +178,10 @@ impl Trial<'_> {
         let without = if self.rng.u8(..6) == 0 { format!(" --without {switch}") } else { String::new() };
         let governor =
             pick(&mut self.rng, &["", "", "", " --governor restless", " --governor restless", " --governor general"]);
+        // By default a fiber runs plain copies. The programs' fibers have room for rewritten loops too, and are there to leave those.
+        let fibers = if self.rng.bool() { "FARSIDE_TUNED_FIBERS=true " } else { "" };
         let actual = self.shell(&format!(
-            "farside run --local-memory {budget}{without}{governor} --stats {name}.json -- ./{name}"
+            "{fibers}farside run --local-memory {budget}{without}{governor} --stats {name}.json -- ./{name}"
         ))?;
         if actual != expected {
             fs::write(self.folder.join(format!("{name}.txt")), &actual)?;

@@ -98,6 +98,8 @@ fn a_paused_episode_survives_protections_jumps_forks_and_fibers() {
     let tuned = program.tune(&["32", "4000", "nnnnnnnn"]);
     let cluster = Cluster::with_options(4, &["--capacity", "320MiB", "--latency", "1ms"], false);
     let arguments = ["128", "1000", "ptjsf"];
-    let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], &tuned);
-    assert_eq!(job.env("FARSIDE_TUNED_FIBERS", "true").args(arguments).success(), program.stock_output(&arguments));
+    for setting in [None, Some(("FARSIDE_TUNED_FIBERS", "true"))] {
+        let mut job = cluster.run(&["--local-memory", "48MiB", "--governor", "general"], &tuned);
+        assert_eq!(job.envs(setting).args(arguments).success(), program.stock_output(&arguments), "{setting:?}");
+    }
 }
