@@ -54,4 +54,4 @@ A call that may be replaced, even by a shared library, is an effect. To try agai
 - Rows that own memory, and comparators that capture a reference or read a string's text, keep the library's order. Such look-ups are random, so they would need a plan as well.
 - Each merge's destination is fetched before it is overwritten, and its dead source is written back. Telling the pager would halve the bytes.
 - Levels come in pairs, so on average half a level more sweeps than must.
-- A comparator that reads beyond its element, as by `strcmp` on a full field, may find another neighbour there at the edge of a part.
+- A comparator with a loop of its own keeps the library's order, as it [might read beyond its element](bugs/tuned-stable-sort-differs-with-full-text-fields.md).

@@ -10,5 +10,5 @@
   A number of our own in place of the release, which somebody must remember to raise.
 - **Test:** `the_bitcode_of_another_releases_object_is_never_compiled` in `tests/e2e/tests/toolchain/relinking.rs`; seen to fail without the fix.
 - **Cost:** after each upgrade, objects are untuned until they are compiled again.
-- **What is left:** archives in the system's folders are not looked at. Tuning never compiles them, but a link with `-flto` does.
+- **Later:** [archives in the system's folders](installed-bitcode-is-trusted.md) were not looked at.
 - **Attempts to break it:** objects of 902e5cdf, alone, in a thin archive and joined by `ld -r`, gave the warning and the right output; with `-flto`, the error. New ones were not mistaken after `-frecord-command-line`, `-r` or `strip -g`.

@@ -1,6 +1,6 @@
 # A tuned job printed `nan` for `-nan`, and differently in each run
 
-**Status:** mended in part. Runs repeat. The difference from the stock build is open: `tests/bugs/tuned-nan-has-another-sign`.
+**Status:** mended in part. Runs repeat, and [follow the stock build's main loop](../nans-follow-the-stock-loop.md). Its tails, which choose otherwise, are open: `tests/bugs/tuned-nan-has-another-sign`.
 
 - **Found by:** a test from outside.
 - **How it showed:** in `out[i] = a[i] + b[i]`, with `NAN` in one column and `0.0 / 0.0` in the other, about 2,100 of 4,000,000 rows differed from the stock build's. The count changed from run to run.
@@ -17,7 +17,7 @@
   | A call that LLVM knows only the vector forms of, which becomes assembly afterwards | **Chosen.** Its name makes it count as one instruction |
 
 - **Test:** `all_versions_of_a_loop_choose_alike_between_two_nans` in `tests/e2e/tests/tuning/sameness.rs`; seen to fail without the fix.
-- **Cost:** where two kinds of NaN meet, **more rows can differ from the stock build than before**, even in a local run: 2,133,333 in that case, as the stock vector loop takes the second. With one kind, all bits are the stock build's.
+- **Cost** of that first fix: where two kinds of NaN meet, **more rows could differ from the stock build than before**, even in a local run: 2,133,333 in that case, as the stock vector loop takes the second. With one kind, all bits are the stock build's.
   A load is no longer part of the instruction. User seconds for 400 million local steps, three runs each on a crowded machine ([the jobs](../tuned-frames-on-fibers.md#numbers) showed no change):
 
   | Loop | Before | After |

@@ -72,6 +72,7 @@ pub fn canonicalise(
     }
     // Its header does not say so, and a runahead slice can replay only a plain call.
     module.unit().function(HASH_BYTES).filter(|hash| !hash.is_defined()).inspect(|hash| hash.add_attribute("nounwind"));
+    crate::settle::notes::mark_operands(module.unit());
     module.run_passes(LOWER_COROUTINES)?;
     plain::copy_coroutines(module.unit());
     module.run_passes(SIMPLIFY)?;
@@ -90,7 +91,9 @@ pub fn canonicalise(
         module.run_passes(SIMPLIFY)?;
     }
     growth::catch_new(module.unit());
-    module.run_passes(FINISH)
+    module.run_passes(FINISH)?;
+    crate::settle::notes::unmark_operands(module.unit());
+    Ok(())
 }
 
 /// At `-O0` clang forbids all optimisation, and every variable is an access to memory. Whoever tunes wants speed.

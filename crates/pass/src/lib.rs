@@ -16,6 +16,7 @@ mod rewrite;
 mod settle;
 mod shield;
 mod stable_sort;
+mod stock_order;
 
 pub use canonicalise::{MAX_CALLEE_INSTRUCTIONS, canonicalise};
 pub use frames::cycles::{Calls, Cycles};
@@ -28,3 +29,4 @@ pub use rewrite::{Spoilt, fit_for_library, rewrite};
 pub use settle::{
     folded_by_link, forget_types, has_floats, has_open_calls, make_copies_private, settle, with_folded_calls,
 };
+pub use stock_order::{StockBuild, has_open_orders, note_stock_orders, numbered_copy};

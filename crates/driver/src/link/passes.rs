@@ -65,11 +65,12 @@ pub fn may_have_fused(module: &Module, flags: &[String]) -> bool {
 
 /// Whether clang optimises under the recorded `flags`. Bitcode that has no record of them counts as optimised.
 pub fn optimises(flags: &[impl AsRef<str>]) -> bool {
-    flags
-        .iter()
-        .map(AsRef::as_ref)
-        .rfind(|flag| is_level(flag))
-        .is_none_or(|level| level != "-O0" && level != "--optimize=0")
+    level(flags).is_none_or(|level| level != "-O0" && level != "--optimize=0")
+}
+
+/// The one of the recorded `flags` that sets the level of optimisation.
+pub fn level(flags: &[impl AsRef<str>]) -> Option<&str> {
+    flags.iter().map(AsRef::as_ref).rfind(|flag| is_level(flag))
 }
 
 fn is_level(flag: &str) -> bool {

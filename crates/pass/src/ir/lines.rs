@@ -1,6 +1,6 @@
-//! Gives a function's copy the source lines of its original.
+//! Gives instructions source lines: a function's copy those of its original, or each instruction one of its own.
 
-use super::{Function, Value};
+use super::{Function, Unit, Value};
 use llvm_sys::{core::*, debuginfo::*, prelude::*};
 use std::ptr::{null, null_mut};
 
@@ -66,4 +66,34 @@ fn moved(context: LLVMContextRef, location: LLVMMetadataRef, subprogram: LLVMMet
     let scope = if call.is_null() { subprogram } else { ffi!(LLVMDILocationGetScope(location)) };
     let (line, column) = (ffi!(LLVMDILocationGetLine(location)), ffi!(LLVMDILocationGetColumn(location)));
     ffi!(LLVMDIBuilderCreateDebugLocation(context, line, column, scope, call))
+}
+
+impl Unit {
+    /// Gives the module's `instructions`, which must be all, the lines 1, 2, 3 and so on. The module must have no debug information.
+    pub fn number_lines(self, instructions: &[Value]) {
+        const VERSION_KEY: &str = "Debug Info Version";
+        let (context, builder) = (ffi!(LLVMGetModuleContext(self.0)), ffi!(LLVMCreateDIBuilder(self.0)));
+        if ffi!(LLVMGetModuleFlag(self.0, VERSION_KEY.as_ptr().cast(), VERSION_KEY.len())).is_null() {
+            let version = ffi!(LLVMValueAsMetadata(self.i32(LLVMDebugMetadataVersion()).0));
+            let behaviour = llvm_sys::LLVMModuleFlagBehavior::LLVMModuleFlagBehaviorWarning;
+            ffi!(LLVMAddModuleFlag(self.0, behaviour, VERSION_KEY.as_ptr().cast(), VERSION_KEY.len(), version));
+        }
+        let (file, none) = (ffi!(LLVMDIBuilderCreateFile(builder, c"lines".as_ptr(), 5, null(), 0)), c"".as_ptr());
+        let language = LLVMDWARFSourceLanguage::LLVMDWARFSourceLanguageC;
+        let lines_only = LLVMDWARFEmissionKind::LLVMDWARFEmissionKindLineTablesOnly;
+        #[rustfmt::skip]
+        ffi!(LLVMDIBuilderCreateCompileUnit(builder, language, file, none, 0, 1, none, 0, 0, none, 0, lines_only, 0, 0, 0, none, 0, none, 0));
+        let ty = ffi!(LLVMDIBuilderCreateSubroutineType(builder, file, null_mut(), 0, 0));
+        for function in self.definitions() {
+            let scope = ffi!(LLVMDIBuilderCreateFunction(builder, file, none, 0, none, 0, file, 0, ty, 1, 1, 0, 0, 1));
+            ffi!(LLVMSetSubprogram(function.0, scope));
+        }
+        for (instruction, line) in instructions.iter().zip(1..) {
+            let scope = ffi!(LLVMGetSubprogram(instruction.block().expect("an instruction").function().0));
+            let location = ffi!(LLVMDIBuilderCreateDebugLocation(context, line, 0, scope, null_mut()));
+            ffi!(LLVMInstructionSetDebugLoc(instruction.0, location));
+        }
+        ffi!(LLVMDIBuilderFinalize(builder));
+        ffi!(LLVMDisposeDIBuilder(builder));
+    }
 }

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 
 use super::extremes;
+use super::notes;
 use crate::ir::{Builder, Function, Opcode, Unit, Value};
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
@@ -76,8 +77,11 @@ fn settle_multiply_add(call: Value, callee: Function, type_name: &str) {
     let result = if fuses(call, type_name) {
         builder.call(builder.unit().declare(&format!("llvm.fma.{type_name}"), callee.ty()), &terms)
     } else {
-        builder.binary(Opcode::LLVMFAdd, builder.binary(Opcode::LLVMFMul, terms[0], terms[1]), terms[2])
+        let product = builder.binary(Opcode::LLVMFMul, terms[0], terms[1]);
+        notes::copy(call, product);
+        builder.binary(Opcode::LLVMFAdd, product, terms[2])
     };
+    notes::copy(call, result);
     call.replace_uses_with(result);
     call.erase();
 }

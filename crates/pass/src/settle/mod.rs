@@ -10,6 +10,7 @@ mod comparisons;
 mod extremes;
 mod folded;
 mod licence;
+pub mod notes;
 mod operand_order;
 mod private;
 mod threads;

@@ -2,12 +2,14 @@
 //!
 //! An x86 instruction that is given two NaNs returns the first. LLVM swaps the operands of sums and products as it likes, and not
 //! alike in each version, nor in a vector loop and its tail. Which of those runs depends on timing. So while a rewritten function is
-//! optimised, such an operation is a call that LLVM can move and vectorise but knows nothing else about. Then it becomes assembly.
+//! optimised, such an operation is a call that LLVM can move and vectorise but knows nothing else about. Then it becomes assembly,
+//! with its operands in [the stock build's order](crate::stock_order).
 //! The rare kinds, which are no single instruction, become calls of functions that are compiled alike.
 
 use std::collections::{BTreeSet, HashSet};
 
 use super::extremes::may_be_nan;
+use super::notes;
 use crate::ir::{Builder, Function, Opcode, Type, Unit, Update, Value};
 use crate::module::{LlvmError, Module};
 
@@ -39,11 +41,15 @@ impl Module {
 fn hide_operations(unit: Unit) {
     let mut vector_forms = Vec::new();
     for operation in in_versions(unit).into_iter().flat_map(Function::instructions) {
+        let is_swapped = notes::is_swapped(operation);
         if is_rare_and_open(operation) {
-            outline(operation);
+            outline(operation, is_swapped);
             continue;
         }
-        let Some((mnemonic, operands)) = instruction_for(operation) else { continue };
+        let Some((mnemonic, mut operands)) = instruction_for(operation) else { continue };
+        if is_swapped {
+            operands.swap(0, 1);
+        }
         let function = placeholder(unit, mnemonic, operation.ty(), operands.len());
         let call = Builder::before(operation).call(function, &operands);
         if operation.ty().lanes().is_none() {
@@ -122,9 +128,12 @@ fn is_rare_and_open(operation: Value) -> bool {
 }
 
 /// Moves an operation to a function of its own, which no pass changes. So each of its copies has the same machine code.
-fn outline(operation: Value) {
+fn outline(operation: Value, is_swapped: bool) {
     let caller = operation.block().expect("it is in a function").function();
-    let operands = if operation.is_call() { operation.arguments() } else { operation.operands() };
+    let mut operands = if operation.is_call() { operation.arguments() } else { operation.operands() };
+    if is_swapped {
+        operands.swap(0, 1);
+    }
     let passed: Vec<_> = operands.into_iter().enumerate().filter(|(_, operand)| operand.ty().is_sized()).collect();
     let types: Vec<_> = passed.iter().map(|(_, operand)| operand.ty()).collect();
     let function = caller.unit().add_function("farside.ordered", operation.ty().function(&types));
@@ -160,7 +169,10 @@ pub fn note_negations(unit: Unit) {
     for call in unit.definitions().into_iter().flat_map(Function::instructions).filter(|&one| is_fused(one)) {
         for (key, operand) in TAKES_NEGATION.into_iter().zip(call.arguments()) {
             if operand.opcode() == Some(Opcode::LLVMFNeg) {
-                call.set_call_note(key, &(operand.block() == call.block()).to_string());
+                call.set_call_note(
+                    key,
+                    &(notes::may_be_folded(operand) && operand.block() == call.block()).to_string(),
+                );
             }
         }
     }

@@ -56,6 +56,27 @@ fn all_versions_of_a_loop_choose_alike_between_two_nans() {
     }
 }
 
+/// The rows are a whole number of rounds of any vector loop, as the stock build's tails may choose otherwise.
+fn assert_nans_are_the_stock_builds(program: &Program) {
+    assert_same_as_stock(program, &["262144"], &["1048576"]);
+}
+
+#[test]
+fn two_nans_give_what_the_stock_builds_main_loop_gives_at_each_level() {
+    for flags in ["-O0 -DNUMBER=double", "-O2 -DNUMBER=double", "-O3 -march=native -DNUMBER=float"] {
+        println!("{flags}");
+        let flags = Vec::from_iter(flags.split(' ').chain(["-lm"]));
+        assert_nans_are_the_stock_builds(&Program::compile("same/nan_orders.c", &flags));
+    }
+}
+
+#[test]
+fn two_nans_give_what_the_stock_builds_main_loop_gives_if_the_link_compiles_it() {
+    let flags = ["-DNUMBER=double", "-flto=thin", "-fuse-ld=lld", "-lm"];
+    assert_nans_are_the_stock_builds(&Program::compile("same/nan_orders.c", &flags));
+    assert_nans_are_the_stock_builds(&Program::make("tests/programs/same/rust_nans", "rust_nans"));
+}
+
 #[test]
 fn all_versions_choose_alike_between_two_nans_in_any_register() {
     let program = Program::compile("same/nans_in_registers.c", &["-march=native", "-flto=thin", "-fuse-ld=lld", "-lm"]);

@@ -11,6 +11,7 @@ mod arithmetic;
 mod changes;
 mod frames;
 mod loose;
+mod nans;
 mod origin;
 
 use std::collections::{HashMap, HashSet};
@@ -31,6 +32,7 @@ use super::bundle::{Bundle, Part};
 use super::interface::Interface;
 use super::line::{self, Word};
 use super::origin::Origin;
+use super::passes::Passes;
 use super::structors::Structors;
 use super::unit::{Unit, in_parallel};
 use super::{SEAL, STOP_AFTER_IMPORTS, USUAL_HOMES, lld, member, named, runtime_library, unwinding};
@@ -332,16 +334,21 @@ impl Relink {
         let as_linked = if has_lto || lto_binds { self.as_folded_by_lto()? } else { None };
         let units = as_linked.map_or_else(|| self.import(import_instructions, |input| input.stands_alone), Ok)?;
         let had_code: HashSet<_> = self.fat_objects().map(|(input, _)| &input.name).collect();
+        let passes = Passes::default();
         let guard = |unit: &Unit| {
             let module = Module::parse(&unit.contents)?;
             ensure!(
                 !module.checks_types(),
                 "code that is built with -fsanitize=cfi or -fvirtual-function-elimination cannot be tuned"
             );
+            let has_orders = farside_pass::has_open_orders(&module);
+            if has_orders {
+                self.note_stock_orders(&module, &unit.name, &passes)?;
+            }
             let is_settled = (has_lto || had_code.contains(&unit.name)) && farside_pass::settle(&module);
             if !self.first.replaceable.is_empty() {
                 module.keep_replaceable(|name| self.first.replaceable.contains(name))?;
-            } else if !is_settled {
+            } else if !is_settled && !has_orders {
                 return Ok((unit.contents.clone(), ()));
             }
             Ok((module.to_bitcode(), ()))
