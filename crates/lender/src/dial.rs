@@ -3,12 +3,18 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_transport::{Stream, tcp};
 use farside_wire::handshake::{Caller, Role, Verdict};
 use farside_wire::{LenderId, Secret};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
 use socket2::{Domain, SockRef, Socket, Type};
+
+/// A call that is unanswered after these times is joined by another. Linux repeats a lost packet of TCP's handshake only after
+/// a second, which is longer than many callers wait.
+const REDIALS: [Duration; 3] = [Duration::from_millis(150), Duration::from_millis(450), Duration::from_millis(1300)];
 
 /// The size of a [`bridge_pass`].
 pub const BRIDGE_PASS_BYTES: usize = 32;
@@ -29,10 +35,12 @@ pub(crate) fn dial(
     role: Role,
     timeout: Duration,
 ) -> io::Result<Stream> {
-    let address = bridge.unwrap_or(address);
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    tcp::tune(SockRef::from(&socket))?;
-    socket.connect_timeout(&address.into(), timeout)?;
+    // A lender speaks first, and a bridge does not.
+    let socket = match bridge {
+        Some(bridge) => call(bridge, PollFlags::OUT, timeout)?,
+        None => call(address, PollFlags::IN, timeout)?,
+    };
+    socket.set_nonblocking(false)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
     if bridge.is_some() {
@@ -46,6 +54,42 @@ pub(crate) fn dial(
         }
         (true, _) => Ok(stream),
         (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, Successor(found))),
+    }
+}
+
+/// Returns the first of a few connections to become ready for `awaited`.
+fn call(address: SocketAddr, awaited: PollFlags, timeout: Duration) -> io::Result<Socket> {
+    let open = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        tcp::tune(SockRef::from(&socket))?;
+        tcp::connect(&socket, address).map(|()| socket)
+    };
+    let (began, mut sockets) = (Instant::now(), vec![open()?]);
+    for until in REDIALS.into_iter().filter(|&at| at < timeout).chain([timeout]) {
+        if let Some(index) = first_ready(&sockets, awaited, began, until)? {
+            let socket = sockets.swap_remove(index);
+            return socket.take_error()?.map_or(Ok(socket), Err);
+        }
+        // The calls so far may yet be answered, so it is no failure if there is no descriptor for another.
+        if until < timeout
+            && let Ok(socket) = open()
+        {
+            sockets.push(socket);
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+/// `None` if no socket is ready, or has failed, by the time `until` after `began`.
+fn first_ready(sockets: &[Socket], awaited: PollFlags, began: Instant, until: Duration) -> io::Result<Option<usize>> {
+    let mut polled = Vec::from_iter(sockets.iter().map(|socket| PollFd::new(socket, awaited)));
+    loop {
+        let left = Timespec::try_from(until.saturating_sub(began.elapsed())).ok();
+        match rustix::event::poll(&mut polled, left.as_ref()) {
+            Ok(_) => return Ok(polled.iter().position(|socket| !socket.revents().is_empty())),
+            Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
 }
 

@@ -17,22 +17,38 @@ use crate::repair::rounds::run_there;
 use crate::report::tell;
 
 /// A blocking connection for reads of one heap at one lender. It is useless after an error.
-pub struct Reader(Stream);
+pub struct Reader {
+    stream: Stream,
+    received_bytes: usize,
+}
 
 impl Reader {
     /// Every step, and every later read, fails after `timeout` of silence.
     pub fn connect(holder: Holder, secret: &Secret, heap: JobId, timeout: Duration) -> io::Result<Self> {
-        dial(None, holder.lender, holder.address, secret, Role::Data(heap, Class::Demand), timeout).map(Self)
+        let stream = dial(None, holder.lender, holder.address, secret, Role::Data(heap, Class::Demand), timeout)?;
+        Ok(Self { stream, received_bytes: 0 })
+    }
+
+    /// How much data the latest read has received, even if it then failed.
+    pub fn received_bytes(&self) -> usize {
+        self.received_bytes
     }
 
     /// Fails with `NotFound` unless the lender has a complete copy that is good in this epoch.
     pub fn read(&mut self, slab: SlabId, epoch: Epoch, offset: u32, into: &mut [u8]) -> io::Result<()> {
         let shape = Shape::range(false, offset, into.len().try_into().map_err(io::Error::other)?);
-        self.0.write_all(Header::new(&Request { slab, epoch, tag: 0, class: Class::Demand, shape }).as_bytes())?;
-        self.0.flush()?;
+        self.received_bytes = 0;
+        self.stream.write_all(Header::new(&Request { slab, epoch, tag: 0, class: Class::Demand, shape }).as_bytes())?;
+        self.stream.flush()?;
         let mut trailer = Trailer::new_zeroed();
-        self.0.read_exact(into)?;
-        self.0.read_exact(trailer.as_mut_bytes())?;
+        while self.received_bytes < into.len() {
+            match self.stream.read(&mut into[self.received_bytes..]) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                read => self.received_bytes += read?,
+            }
+        }
+        self.stream.read_exact(trailer.as_mut_bytes())?;
         match trailer.decode(0, Checksum::of(into))?.status {
             Status::Done => Ok(()),
             status => Err(io::Error::new(io::ErrorKind::NotFound, format!("it answered {status:?}"))),

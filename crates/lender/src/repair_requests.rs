@@ -77,6 +77,8 @@ pub struct Held {
     pub slab: SlabId,
     /// Its size.
     pub bytes: u64,
+    /// What has arrived from another copy to fill it, as it travelled. It shows that a repair is under way.
+    pub arrived_bytes: u64,
     /// The copy's epoch.
     pub epoch: Epoch,
     /// What may be done with it.

@@ -309,8 +309,7 @@ impl Channel {
             }
             None => {
                 *is_refused = true;
-                // The lender has not been asked, so this is not its silence.
-                self.requests.handle_progress(id);
+                self.requests.handle_unasked(id);
             }
         }
         Ok(!*is_refused)
@@ -325,8 +324,7 @@ impl Channel {
         let may_begin = id.class != Class::WriteBack || !self.send_window.is_full();
         if !may_begin && link.is_between_requests() {
             if link.unanswered_bytes() == 0 {
-                // The lender has not been asked, so this is not its silence.
-                self.requests.handle_progress(id);
+                self.requests.handle_unasked(id);
             }
             return Ok(false);
         }

@@ -143,6 +143,21 @@ impl Pool {
         Some(lease)
     }
 
+    /// An unconnected socket beyond all that are set aside, if there is one. It comes back through [`Self::end_spare`].
+    pub fn lease_spare(&mut self, address: SocketAddr) -> Option<OwnedFd> {
+        if !self.grow_to(self.leased + 1 + self.lenders.len() + self.channels) {
+            return None;
+        }
+        let socket = self.take_unconnected(address)?;
+        self.leased += 1;
+        Some(socket)
+    }
+
+    pub fn end_spare(&mut self, socket: Socket) {
+        self.leased -= 1;
+        self.disconnect(socket);
+    }
+
     /// Ends the lease of a connection on which every request has had its reply.
     pub fn put_back(&mut self, link: LinkId, socket: Socket) {
         self.leased -= 1;

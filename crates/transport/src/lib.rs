@@ -5,11 +5,13 @@
 //!
 //! Invariant: nothing here knows what follows the handshake, and without TLS a read or a write is one system call.
 
+mod progress;
 mod spin;
 mod stream;
 pub mod tcp;
 mod tls;
 
+pub use progress::Progress;
 pub use spin::Spinner;
 pub use stream::Stream;
 pub use tls::is_handling_keys;

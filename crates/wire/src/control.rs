@@ -300,6 +300,8 @@ pub struct Books {
     pub holders: Vec<JobId>,
     /// Those of them that it has not heard from lately.
     pub silent: Vec<JobId>,
+    /// All that has ever arrived for new copies, of any job. It shows that moves are under way.
+    pub arrived_bytes: u64,
 }
 
 /// What a lender keeps for a job that has been silent for its whole grace. The job has it until it is [forfeited](Command::Forfeit).

@@ -21,9 +21,9 @@ use crate::{Class, JobId, LenderId, Secret, random_bytes};
 
 const MAGIC: [u8; 6] = *b"farsid";
 /// Changes whenever old and new peers could misunderstand each other.
-pub const VERSION: u16 = 17;
+pub const VERSION: u16 = 18;
 const _: () = assert!(
-    matches!((VERSION, env!("CARGO_PKG_VERSION_MINOR").as_bytes()), (17, b"5")),
+    matches!((VERSION, env!("CARGO_PKG_VERSION_MINOR").as_bytes()), (18, b"6")),
     "raise the release's minor number with the protocol's, or package managers will not upgrade"
 );
 

@@ -44,14 +44,17 @@ impl Throttle {
     }
 
     /// Blocks until the bytes have crossed. They go a little at a time, so that others' bytes pass between, as packets do.
-    pub fn wait_to_carry(&self, bytes: usize) {
-        let Some((bytes_per_s, _)) = self.link else { return };
+    /// `on_crossed` is told the size of each part.
+    pub fn wait_to_carry(&self, bytes: usize, mut on_crossed: impl FnMut(usize)) {
+        let Some((bytes_per_s, _)) = self.link else { return on_crossed(bytes) };
         let burst_bytes =
             usize::try_from(u128::from(bytes_per_s) * BURST.as_millis() / 1000).unwrap_or(usize::MAX).max(1);
         for start in (0..bytes).step_by(burst_bytes) {
             let (burst, now) = (self.burst.lock(), Instant::now());
-            std::thread::sleep(self.carry(burst_bytes.min(bytes - start), now) - now);
+            let part_bytes = burst_bytes.min(bytes - start);
+            std::thread::sleep(self.carry(part_bytes, now) - now);
             MutexGuard::unlock_fair(burst);
+            on_crossed(part_bytes);
         }
     }
 

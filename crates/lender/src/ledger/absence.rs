@@ -163,7 +163,8 @@ impl<M> Ledger<M> {
         let copies = account.into_iter().flat_map(|account| &account.copies);
         let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
             let (condition, is_doomed) = (copy.condition(), copy.is_doomed());
-            Held { slab, bytes: copy.bytes, epoch: copy.epoch(), condition, is_doomed }
+            let arrived_bytes = copy.arrived_bytes.load(Ordering::Relaxed);
+            Held { slab, bytes: copy.bytes, arrived_bytes, epoch: copy.epoch(), condition, is_doomed }
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),

@@ -44,6 +44,8 @@ pub struct Replica<M> {
     /// Writes that were admitted and are not yet wholly applied.
     writers: AtomicU32,
     fill: Mutex<Fill>,
+    /// See [`Held::arrived_bytes`](crate::caretaker::Held::arrived_bytes).
+    arrived_bytes: AtomicU64,
     /// The one whose pieces may land.
     pull: Mutex<Option<Pull>>,
 }
@@ -179,6 +181,8 @@ pub struct Ledger<M> {
     covered: Slack,
     slack: Slack,
     served_bytes: AtomicU64,
+    /// See [`Books::arrived_bytes`].
+    arrived_bytes: AtomicU64,
     accounts: BTreeMap<JobId, Account<M>>,
     last_number: u64,
     /// The jobs that have been silent for a whole grace.
@@ -220,6 +224,7 @@ impl<M> Ledger<M> {
             ended: VecDeque::new(),
             lock: None,
             members: Vec::new(),
+            arrived_bytes: AtomicU64::new(0),
             shed_connections: AtomicU64::new(0),
             is_draining: false,
             max_notes_bytes: usize::MAX,
@@ -583,6 +588,7 @@ impl<M> Ledger<M> {
             abandoned: self.abandoned(),
             holders: self.holders().collect(),
             silent: self.silent_holders(),
+            arrived_bytes: self.arrived_bytes.load(Ordering::Relaxed),
         }
     }
 
@@ -678,6 +684,7 @@ impl<M> Ledger<M> {
             is_marked,
             is_doomed,
             writers,
+            arrived_bytes: AtomicU64::new(0),
             fill: Mutex::new(Fill::new(Arc::clone(&self.notes_bytes))),
             pull,
         });

@@ -106,6 +106,12 @@ impl<M> Ledger<M> {
         self.answer(job, Outcome::Pulling(pull.slab, pull.epoch))
     }
 
+    /// Counts bytes that have come for a copy. Others wait for as long as that goes on.
+    pub fn count_arrival(&self, copy: &Replica<M>, bytes: usize) {
+        copy.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
     /// Ends a pull. The copy is complete if it was filled, and nobody has freed it or ordered another pull meanwhile.
     pub fn finish_pull(&mut self, job: JobId, pull: &Pull, copy: &Replica<M>, is_filled: bool) -> Answer {
         let mut outcome = Outcome::NotPulled(pull.slab, pull.epoch);
@@ -129,6 +135,7 @@ impl<M> Ledger<M> {
 
     /// A carried piece has landed. With the last, the copy is complete.
     pub fn finish_piece(&mut self, job: JobId, place: Place, copy: &Replica<M>) -> Answer {
+        self.count_arrival(copy, place.range().len());
         let pull = copy.pull.lock().filter(|pull| pull.epoch == place.epoch && !place.ahead(1).is_within(copy.bytes));
         if let Some(pull) = pull {
             self.finish_pull(job, &pull, copy, true);

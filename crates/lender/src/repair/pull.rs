@@ -86,7 +86,8 @@ fn fill(state: &State, job: JobId, pull: &Ordered, copy: &Replica<Region>) -> io
     let order = &pull.order;
     let (mut done_pieces, mut patience, mut silence_left) = (0, order.patience, order.longest_silence);
     let mut told_at = Instant::now();
-    let mut tell_of_progress = || {
+    let mut tell_of_progress = |bytes| {
+        state.ledger.read().count_arrival(copy, bytes);
         if let Some(asker) = pull.asker.filter(|_| told_at.elapsed() >= PROGRESS_PERIOD) {
             told_at = Instant::now();
             let answer = state.ledger.read().answer(job, Outcome::Receiving);
@@ -97,7 +98,12 @@ fn fill(state: &State, job: JobId, pull: &Ordered, copy: &Replica<Region>) -> io
         let (done_before, waited) = (done_pieces, patience.min(silence_left));
         // A job that has ordered a pull carries the copy itself if that fails.
         let bridge = state.ways.bridge_to(order.source).filter(|_| pull.asker.is_none());
-        let mut stream = dial(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited)?;
+        let call = || dial(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited);
+        let mut stream = match call() {
+            // Two lost packets within the handshake can take that long.
+            Err(error) if is_silence(&error) => call()?,
+            result => result?,
+        };
         let result = receive_pieces(&mut stream, &mut done_pieces, state, pull, &mut tell_of_progress, copy);
         silence_left = if done_pieces > done_before { order.longest_silence } else { silence_left - waited };
         if silence_left.is_zero() || !result.as_ref().is_err_and(is_silence) {
@@ -116,7 +122,7 @@ fn receive_pieces(
     done_pieces: &mut u32,
     state: &State,
     &Ordered { worker, ref order, .. }: &Ordered,
-    mut tell_of_progress: impl FnMut(),
+    mut tell_of_progress: impl FnMut(usize),
     copy: &Replica<Region>,
 ) -> io::Result<()> {
     let pieces = u32::try_from(order.bytes / u64::from(PIECE_BYTES)).map_err(io::Error::other)?;
@@ -139,7 +145,8 @@ fn receive_pieces(
             let is_filled = copy.fill().has(0..bytes_of(pieces).start);
             return if is_filled { Ok(()) } else { Err(io::Error::other("some pieces were no longer wanted")) };
         };
-        let (trailer, packed_bytes) = replies.receive(stream, &mut data, &mut tell_of_progress)?;
+        let on_bytes = |bytes| state.inbound.wait_to_carry(bytes, &mut tell_of_progress);
+        let trailer = replies.receive(stream, &mut data, on_bytes)?;
         let reply = trailer.decode(piece, Checksum::of(&data))?;
         if reply.status != Status::Done {
             return Err(io::Error::other(format!("the source answered {:?}", reply.status)));
@@ -147,7 +154,6 @@ fn receive_pieces(
         land(copy, order.epoch, bytes_of(piece).start, &data).expect("within the slab");
         *done_pieces = piece + 1;
         state.tallies[worker].written_bytes.add(PIECE_BYTES.into());
-        state.inbound.wait_to_carry(packed_bytes);
     }
 }
 
@@ -162,26 +168,25 @@ impl Replies {
         Self { buffer: vec![0; PIECE_BYTES as usize / 4], unread: 0..0 }
     }
 
-    /// Unpacks the next reply into `data`. Returns its trailer, and its size on the way.
+    /// Unpacks the next reply into `data`. Returns its trailer.
     fn receive(
         &mut self,
         stream: &mut Stream,
         mut data: &mut [u8],
-        mut on_bytes: impl FnMut(),
-    ) -> io::Result<(Trailer, usize)> {
-        let mut packed_bytes = 0;
+        mut on_bytes: impl FnMut(usize),
+    ) -> io::Result<Trailer> {
         loop {
             let unread = &self.buffer[self.unread.clone()];
             if !data.is_empty()
                 && let Some((block_bytes, data_bytes)) = packing::unpack_block(unread, data)?
             {
                 self.unread.start += block_bytes;
-                (packed_bytes, data) = (packed_bytes + block_bytes, &mut data[data_bytes..]);
+                data = &mut data[data_bytes..];
             } else if data.is_empty()
                 && let Ok((trailer, _)) = Trailer::read_from_prefix(unread)
             {
                 self.unread.start += size_of::<Trailer>();
-                return Ok((trailer, packed_bytes));
+                return Ok(trailer);
             } else {
                 let kept_bytes = unread.len();
                 self.buffer.copy_within(self.unread.clone(), 0);
@@ -190,7 +195,7 @@ impl Replies {
                     Err(error) if error.kind() == io::ErrorKind::Interrupted => 0..kept_bytes,
                     read => 0..kept_bytes + read?,
                 };
-                on_bytes();
+                on_bytes(self.unread.len() - kept_bytes);
             }
         }
     }

@@ -79,6 +79,11 @@ impl Client {
 
     pub fn command(&mut self, command: Command) -> Outcome {
         self.send(&control::encode(&command));
+        self.outcome()
+    }
+
+    /// That of the session's next answer.
+    pub fn outcome(&mut self) -> Outcome {
         let mut received = Vec::new();
         loop {
             received.push(self.receive().unwrap());

@@ -2,6 +2,7 @@
 
 mod client;
 mod link;
+mod lost_packets;
 mod packed;
 mod storm;
 mod strangers;

@@ -19,8 +19,8 @@ use crate::job::Job;
 /// The longest that a stopped guardian delays an exit or an allocation. A longer wait than the second time is slow.
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 const USUAL_ANSWER_TIME: Duration = Duration::from_millis(50);
-/// The longest that it may take to copy the snapshots.
-const RESCUE_TIME: Duration = Duration::from_secs(120);
+/// Copying the snapshots may take any time. The guardian, which sees their bytes come, gives up if those stand still.
+const WHILE_IT_COPIES: Duration = Duration::MAX;
 
 static GUARDIAN: PerProcess<Guardian> = PerProcess::empty();
 
@@ -41,6 +41,8 @@ struct State {
     answers: u64,
     /// The process is exiting, and its heap may be freed with it.
     has_left: bool,
+    /// The guardian has gone, and answers no more.
+    has_hung_up: bool,
 }
 
 /// `None` in a forked child that has no heap, and in the child of a `vfork`.
@@ -92,7 +94,7 @@ fn rescue_snapshots() -> bool {
     let Some(guardian) = get() else { return false };
     let releases = || guardian.state.lock().releases;
     let before = releases();
-    let is_done = guardian.ask(&Report::Rescue, RESCUE_TIME, || true) && releases() > before;
+    let is_done = guardian.ask(&Report::Rescue, WHILE_IT_COPIES, || true) && releases() > before;
     if is_done {
         post(
             "the lenders have no room to keep the old bytes of what the job changes beside its forked children. All that those \
@@ -127,7 +129,7 @@ pub(crate) fn take_last_leave(may_wait: fn() -> bool, may_wait_for_a_rescue: fn(
     let are_children_left = has_snapshots() && guardian.ask(&Report::Leaving, ANSWER_TIME, may_wait) && has_snapshots();
     // Nobody would be left to free the heap, but it is not certain that the children die.
     if are_children_left && guardian.job.place.may_end_its_container() {
-        guardian.ask(&Report::Rescue, RESCUE_TIME, may_wait_for_a_rescue);
+        guardian.ask(&Report::Rescue, WHILE_IT_COPIES, may_wait_for_a_rescue);
         guardian.job.place.job_state.close(|slot| slot.is_far.load(SeqCst));
     }
 }
@@ -141,8 +143,8 @@ impl Guardian {
         let is_awaited = |state: &mut State| state.answers < number;
         let comes_soon =
             || self.answered.wait_timeout_while(self.state.lock(), USUAL_ANSWER_TIME, is_awaited).0.answers >= number;
-        let mut turns =
-            (0..patience.as_millis() / USUAL_ANSWER_TIME.as_millis()).take_while(|&turn| turn == 0 || may_wait());
+        let mut turns = (0..patience.as_millis() / USUAL_ANSWER_TIME.as_millis())
+            .take_while(|&turn| turn == 0 || (!self.state.lock().has_hung_up && may_wait()));
         question.send(&self.socket, None).is_ok() && turns.any(|_| comes_soon())
     }
 
@@ -168,5 +170,6 @@ impl Guardian {
         if self.state.lock().snapshots > 0 {
             end_job();
         }
+        self.state.lock().has_hung_up = true;
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! It sleeps unless a sync is under way or a slab is being reserved, released or mended, apart from a heartbeat a second.
 
+mod knocks;
 pub mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use farside_wire::control::{self, Answer, MAX_ANSWER_BYTES};
 use farside_wire::handshake::Role;
 use farside_wire::{LenderId, Member, random_bytes};
+use knocks::Knocks;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::thread::futex;
 use waking::Waking;
@@ -222,6 +224,7 @@ impl Control {
             shared: Arc::clone(&shared),
             coordinator,
             sessions: BTreeMap::new(),
+            knocks: Knocks::default(),
             buffer: vec![0; RECEIVE_BYTES],
             waiting: None,
             waking: Waking::default(),
@@ -274,6 +277,7 @@ struct Driver {
     shared: Arc<Shared>,
     coordinator: Coordinator,
     sessions: BTreeMap<Peer, Session>,
+    knocks: Knocks,
     buffer: Vec<u8>,
     /// The membership, while some of its lenders have no socket; and how many have one.
     waiting: Option<(Vec<Member>, usize)>,
@@ -301,6 +305,12 @@ impl Driver {
             }
             self.coordinator.set_time(now);
             self.coordinator.handle_own_delay((clock.looked_at() - asleep_since).saturating_sub(sleep));
+            if !self.knocks.is_empty() {
+                let answered = self.knocks.listen(&mut self.shared.pool());
+                for peer in answered {
+                    self.coordinator.handle_knock_answered(peer);
+                }
+            }
             for peer in readable {
                 if let Err(loss) = self.receive(peer) {
                     self.lose(peer, loss);
@@ -400,7 +410,8 @@ impl Driver {
         let is_blocked = |session: &Session| session.socket.is_open() && !session.unsent.is_empty();
         let sockets =
             self.sessions.values().map(|session| socket::interest(session.socket.as_fd(), is_blocked(session)));
-        let mut sockets: Vec<_> = sockets.chain([socket::interest(self.shared.bell.as_fd(), false)]).collect();
+        let others = self.knocks.sockets().map(AsFd::as_fd).chain([self.shared.bell.as_fd()]);
+        let mut sockets: Vec<_> = sockets.chain(others.map(|fd| socket::interest(fd, false))).collect();
         let has_input = |session: &Session| session.socket.has_input();
         socket::wait(&mut sockets, if self.sessions.values().any(has_input) { Duration::ZERO } else { timeout });
         let events = self.sessions.iter().zip(&sockets);
@@ -424,6 +435,9 @@ impl Driver {
             self.coordinator.handle_answer(peer, &answer);
         }
         consume(&mut session.received, used_bytes);
+        if used_bytes > 0 && !self.knocks.is_empty() {
+            self.knocks.end(peer, &mut self.shared.pool());
+        }
         Ok(())
     }
 
@@ -450,6 +464,7 @@ impl Driver {
     }
 
     fn disconnect(&mut self, peer: Peer) {
+        self.knocks.end(peer, &mut self.shared.pool());
         if let Some(session) = self.sessions.remove(&peer) {
             self.shared.pool().disconnect(session.socket);
         }
@@ -470,6 +485,7 @@ impl Driver {
                         session.unsent.extend(control::encode(&command));
                     }
                 }
+                Action::Knock(peer, contact) => self.knocks.begin(peer, &contact, &mut self.shared.pool()),
                 Action::Disconnect(peer) => {
                     self.disconnect(peer);
                     lost.remove(&peer);

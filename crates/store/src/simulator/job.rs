@@ -33,17 +33,37 @@ pub struct Control {
     pub thread: Thread,
     pub notices: Vec<Notice>,
     sessions: BTreeMap<Peer, Session>,
+    /// The connections of the knocks that are under way.
+    knocks: Vec<(Peer, u64)>,
 }
 
 impl Control {
     pub fn new(view: &Arc<View>, config: &Config, seed: u64) -> Self {
         let (thread, notices, sessions) = Default::default();
-        Self { coordinator: Coordinator::new(Arc::clone(view), config, seed), thread, notices, sessions }
+        Self {
+            coordinator: Coordinator::new(Arc::clone(view), config, seed),
+            thread,
+            notices,
+            sessions,
+            knocks: Vec::new(),
+        }
     }
 
     pub fn step(&mut self, elapsed: Duration, network: &mut Network) {
         self.thread.attended += elapsed;
         self.coordinator.set_time(self.thread.attended);
+        self.knocks.retain(|&(peer, connection)| {
+            let message = network.receive_at_job(connection);
+            if matches!(message, Some(ToJob::Welcome(_))) {
+                self.coordinator.handle_knock_answered(peer);
+                network.count("knock answered");
+            }
+            let goes_on = message.is_none() && self.sessions.contains_key(&peer);
+            if !goes_on {
+                network.abandon(connection);
+            }
+            goes_on
+        });
         for (&peer, session) in &mut self.sessions {
             while let Some(message) = network.receive_at_job(session.connection) {
                 let loss = match message {
@@ -75,6 +95,9 @@ impl Control {
                     assert!(self.sessions.insert(peer, session).is_none(), "two sessions with one lender");
                 }
                 Action::Send(peer, command) => self.sessions.get_mut(&peer).unwrap().unsent.push(command),
+                Action::Knock(peer, contact) => {
+                    self.knocks.push((peer, network.connect(contact.address, Role::Misdirected)));
+                }
                 Action::Disconnect(peer) => network.abandon(self.sessions.remove(&peer).unwrap().connection),
             }
         }

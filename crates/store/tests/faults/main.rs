@@ -1,6 +1,7 @@
 //! The store on real sockets, while lenders die, fall silent or are drained, and frames are damaged.
 
 mod flapping;
+mod lost_packets;
 mod packing;
 mod proxy;
 mod redirects;

@@ -13,6 +13,8 @@ use std::time::Duration;
 pub struct Mischief {
     /// Nothing passes, and nothing is lost.
     pub is_frozen: AtomicBool,
+    /// On so many of the first connections nothing passes any more.
+    pub frozen_connections: AtomicU64,
     /// Unless zero, a connection is cut once it has carried this many bytes one way. Probes still get through.
     pub cuts_after_bytes: AtomicU64,
     /// Unless zero, nothing more passes from the lender on a connection that has carried this many bytes from it.
@@ -46,13 +48,13 @@ pub fn start(lender: SocketAddr, seed: u64) -> (SocketAddr, Arc<Mischief>) {
     thread::spawn(move || {
         let mut rng = fastrand::Rng::with_seed(seed);
         for near in listener.incoming().flatten() {
-            mischief.connections.fetch_add(1, Ordering::Relaxed);
             let detour = *mischief.detour.lock().unwrap();
             let Ok(far) = TcpStream::connect(detour.unwrap_or(lender)) else { continue };
+            let number = mischief.connections.fetch_add(1, Ordering::Relaxed);
             for (from, to, is_reply) in [(&near, &far, false), (&far, &near, true)] {
                 let (from, to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
                 let (mischief, rng) = (Arc::clone(&mischief), rng.fork());
-                thread::spawn(move || forward(from, to, is_reply, detour, &mischief, rng));
+                thread::spawn(move || forward(from, to, is_reply, number, detour, &mischief, rng));
             }
         }
     });
@@ -63,6 +65,7 @@ fn forward(
     mut from: TcpStream,
     mut to: TcpStream,
     is_reply: bool,
+    number: u64,
     detour: Option<SocketAddr>,
     mischief: &Mischief,
     mut rng: fastrand::Rng,
@@ -93,7 +96,10 @@ fn forward(
         let is_held = || (1..carried_bytes).contains(&mischief.holds_replies_after_bytes.load(Ordering::Relaxed));
         let is_hidden =
             || !is_reply && !is_pull && hello[0] != 8 && mischief.is_hidden_from_job.load(Ordering::Relaxed);
-        while mischief.is_frozen.load(Ordering::Relaxed) || is_hidden() || (is_reply && is_held()) {
+        let is_frozen = || {
+            mischief.is_frozen.load(Ordering::Relaxed) || number < mischief.frozen_connections.load(Ordering::Relaxed)
+        };
+        while is_frozen() || is_hidden() || (is_reply && is_held()) {
             thread::sleep(Duration::from_millis(5));
         }
         if *mischief.detour.lock().unwrap() != detour

@@ -34,6 +34,9 @@ pub(crate) struct Copies {
 struct Known {
     slabs: BTreeMap<SlabId, Whereabouts>,
     lenders: HashMap<LenderId, Lender>,
+    /// The most that has been seen to arrive for each copy of the heap, whether or not a child needs that slab. One repair may wait
+    /// behind another. Their sum never falls, and a repair that keeps failing adds to it only once.
+    arrived_bytes: HashMap<(LenderId, SlabId), u64>,
     /// The job's [wakings](Enquiry::wakings) before the members were last listed.
     listed_after: u32,
 }
@@ -80,14 +83,17 @@ impl Copies {
     }
 
     /// Tries each known copy once. If none serves, it looks for others, and tries those.
+    ///
+    /// `received_bytes` is raised to the most that came of a reply which then stopped.
     pub fn read(
         &self,
         (slab, offset): (SlabId, u32),
         into: &mut [u8],
+        received_bytes: &mut usize,
         connections: &mut Connections,
         patience: Duration,
     ) -> Result<(), Unreachable> {
-        let mut serves = |holder| self.read_at(holder, (slab, offset), into, connections, patience);
+        let mut serves = |holder| self.read_at(holder, (slab, offset), into, received_bytes, connections, patience);
         let holders = self.holders(slab);
         if holders.iter().copied().any(&mut serves) {
             return Ok(());
@@ -116,12 +122,18 @@ impl Copies {
         holder: Holder,
         (slab, offset): (SlabId, u32),
         into: &mut [u8],
+        received_bytes: &mut usize,
         connections: &mut Connections,
         patience: Duration,
     ) -> bool {
         let connect = || Reader::connect(holder, &self.secret, self.heap, patience);
         let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
-        match reader.and_then(|mut reader| reader.read(slab, holder.epoch, offset, into).map(|()| reader)) {
+        let read = |mut reader: Reader| {
+            let result = reader.read(slab, holder.epoch, offset, into);
+            *received_bytes = reader.received_bytes().max(*received_bytes);
+            result.map(|()| reader)
+        };
+        match reader.and_then(read) {
             Ok(reader) => {
                 if connections.len() >= MAX_CONNECTIONS {
                     connections.extract_if(|_, _| true).next();
@@ -160,6 +172,11 @@ impl Copies {
         (counts.clone().filter(|&hosts| hosts < 2).count(), counts.any(|hosts| hosts == 0))
     }
 
+    /// A count that grows while the heap's repairs move, as far as the lenders' stock has shown them.
+    pub fn arrived_bytes(&self) -> u64 {
+        self.known.lock().arrived_bytes.values().sum()
+    }
+
     /// Frees all of the heap's slabs but these. Its process must have gone. A lender that is away hears of it from the others.
     pub fn release_all_but(&self, slabs: &BTreeSet<SlabId>, patience: Duration) {
         let bounds = Vec::from_iter([0].into_iter().chain(slabs.iter().map(|slab| slab.serial())).chain([u64::MAX]));
@@ -183,7 +200,7 @@ impl Copies {
     pub fn stay_connected(&self, connections: &mut Connections, patience: Duration) {
         let first = self.known.lock().slabs.values().next().map(|slab| (slab.id, slab.copies.clone()));
         let Some((slab, mut holders)) = first else { return };
-        holders.retain(|&holder| self.read_at(holder, (slab, 0), &mut [0; 64], connections, patience));
+        holders.retain(|&holder| self.read_at(holder, (slab, 0), &mut [0; 64], &mut 0, connections, patience));
         if holders.len() < 2 {
             self.take_stock(|_, _| true, patience);
         }
@@ -226,6 +243,10 @@ impl Copies {
         let mut known = self.known.lock();
         for &(lender, address, ref stock) in &stocks {
             for copy in &stock.copies {
+                if copy.arrived_bytes > 0 {
+                    let most = known.arrived_bytes.entry((lender, copy.slab)).or_default();
+                    *most = copy.arrived_bytes.max(*most);
+                }
                 if let Some(slab) = known.slabs.get_mut(&copy.slab).filter(|slab| is_good(copy, slab)) {
                     slab.copies.retain(|holder| holder.lender != lender);
                     slab.copies.push(Holder { lender, address, epoch: copy.epoch });

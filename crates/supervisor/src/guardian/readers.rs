@@ -7,6 +7,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use farside_store::Unreachable;
+use farside_transport::Progress;
 use rustix::event::EventfdFlags;
 
 use super::copies::{Connections, Copies};
@@ -19,6 +20,8 @@ const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long a lender may be silent in a first try. That doubles in each of the next few.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_DOUBLINGS: u32 = 4;
+/// So many tries follow each other at once, and later ones after a pause.
+const PROMPT_TRIES: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A try waits for the lenders at most about so many times.
 const WAITS_IN_A_TRY: u32 = 4;
@@ -76,11 +79,13 @@ impl<T: Send + 'static> Readers<T> {
     }
 }
 
-/// How often and how long the lenders have been tried in vain.
+/// How often and how long the lenders have been tried, and what has come of it.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Effort {
     pub tries: u32,
-    pub waited: Duration,
+    /// The time that those have taken. It is the clock of `progress`.
+    spent: Duration,
+    progress: Progress,
     /// The time that does not count towards the timeout, as the job had woken and had yet to see a list of the members.
     pub excused: Duration,
 }
@@ -89,12 +94,12 @@ impl Effort {
     /// Makes the next try, which is told how long a lender may be silent.
     pub fn make<T>(&mut self, next: impl FnOnce(Duration) -> T) -> T {
         let (began, patience) = (Instant::now(), FIRST_PATIENCE * (1 << self.tries.min(MAX_DOUBLINGS)));
-        if self.tries > 1 {
+        if self.tries >= PROMPT_TRIES {
             std::thread::sleep(RETRY_PAUSE);
         }
         let result = next(patience);
         // Any more has gone by while the job was suspended.
-        self.waited += began.elapsed().min(WAITS_IN_A_TRY * patience);
+        self.spent += began.elapsed().min(WAITS_IN_A_TRY * patience);
         self.tries += 1;
         result
     }
@@ -109,14 +114,28 @@ impl Effort {
         connections: &mut Connections,
     ) -> Result<(), Unreachable> {
         let was_awaiting_list = copies.awaits_list();
-        let result = self.make(|patience| copies.read(place, into, connections, patience));
+        let mut received_bytes = 0;
+        let result = self.make(|patience| copies.read(place, into, &mut received_bytes, connections, patience));
+        self.progress.note(received_bytes as u64, self.spent);
         if was_awaiting_list || copies.awaits_list() {
-            self.excused += std::mem::take(&mut self.waited);
+            self.excused += self.progress.excuse(self.spent);
         }
         result
     }
 
+    /// Takes the count of bytes that have been copied for a sync. While that grows, a silent lender delays the next count but little.
+    pub fn note_copied(&mut self, bytes: u64) {
+        if self.progress.note(bytes, self.spent) {
+            self.tries = self.tries.min(PROMPT_TRIES);
+        }
+    }
+
+    /// The time so far does not count towards the timeout.
+    pub fn excuse(&mut self) {
+        self.progress.excuse(self.spent);
+    }
+
     pub fn has_outlasted(self, timeout: Duration) -> bool {
-        self.tries >= MIN_TRIES && self.waited >= timeout
+        self.tries >= MIN_TRIES && self.progress.has_stood_still(timeout, self.spent)
     }
 }

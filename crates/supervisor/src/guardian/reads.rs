@@ -1,8 +1,7 @@
-//! A descendant's reads and syncs. Each is tried again and again, until it succeeds or the job's timeout has passed.
+//! A descendant's reads and syncs. Each is tried again and again, until it succeeds or no byte has moved for the job's timeout.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use farside_abi::{EXIT_UNREACHABLE, LINE_BYTES};
 use farside_launch::forks::Message;
@@ -32,8 +31,6 @@ pub(crate) struct Sync {
     pub descendant: u64,
     /// Where the answer is awaited. A socket that closes without a word tells of a failure.
     pub socket: Kept,
-    /// The fewest slabs that have been seen to lack a copy. A repair may take any time, so long as it goes on.
-    pub least_unsaved: usize,
 }
 
 impl Sync {
@@ -105,13 +102,14 @@ impl Guardian {
         let ((heap, fork), number) = (one.snapshot.borrow().origin(), self.next_number);
         let (slabs, copies) = (heap.borrow().slabs(Some(fork)), Arc::clone(&heap.borrow().copies));
         heap.borrow_mut().synced.extend((!slabs.is_empty()).then_some(fork));
-        let (is_thorough, awaits_second_host) = (sync.least_unsaved < usize::MAX, self.settings.awaits_second_host);
+        let (is_thorough, awaits_second_host) = (effort.tries > 0, self.settings.awaits_second_host);
         self.syncs.insert(number, sync);
         self.next_number += 1;
         self.readers.start(move |_| {
             let (unsaved, is_any_lost) = effort.make(|patience| copies.count_unsaved(&slabs, is_thorough, patience));
+            effort.note_copied(copies.arrived_bytes());
             if awaits_second_host && !is_any_lost {
-                effort.waited = Duration::ZERO;
+                effort.excuse();
             }
             Outcome::Counted { sync: number, unsaved, effort }
         });
@@ -142,8 +140,6 @@ impl Guardian {
         let Some(sync) = self.syncs.remove(&number) else { return };
         if unsaved == 0 {
             self.copy_rescued_lines(number, sync);
-        } else if unsaved < sync.least_unsaved {
-            self.begin_sync(Sync { least_unsaved: unsaved, ..sync }, Effort::default());
         } else if !effort.has_outlasted(self.settings.unreachable_timeout) {
             self.begin_sync(sync, effort);
         }

@@ -161,6 +161,18 @@ fn a_forked_childs_sync_awaits_the_repair_of_its_parents_heap() {
 }
 
 #[test]
+fn a_forked_childs_sync_outlasts_its_timeout_while_a_slow_repair_moves() {
+    let mut cluster = Cluster::start(2, "256MiB");
+    let program = Program::compile("syncs/noise.c", &[]).far;
+    let mut job = cluster.run(&["--local-memory=48MiB", "--unreachable-timeout=5s"], program).start();
+    assert_eq!(sync(&mut job).0, "saved");
+    cluster.add_lender_with(&["--capacity=256MiB", "--bandwidth=4MiB/s"]);
+    cluster.kill(0);
+    assert_eq!(sync(&mut job).0, "saved", "{}", job.stderr());
+    job.finish().success();
+}
+
+#[test]
 fn a_small_childs_sync_fails_without_lenders() {
     for (prefix, arguments) in [(STEP, "0 s"), (FIRST_PROCESS, "0 ss")] {
         let cluster = Cluster::start(LENDERS, "64MiB");
@@ -264,6 +276,15 @@ fn a_child_saves_a_snapshot_that_has_had_to_become_local() {
     job.wait_for_output("now in local memory");
     wait_until("the parent's room to come back", || sync(&mut job).0 != "ENOMEM");
     assert_sync_saves_all(&mut job, &cluster, 0..2, "rescued");
+    job.finish().success();
+}
+
+#[test]
+#[ignore = "it takes three minutes"]
+fn a_snapshot_may_take_minutes_to_become_local() {
+    let cluster = Cluster::with_options(2, &["--capacity=112MiB", "--bandwidth=400KiB/s"], false);
+    let job = cluster.run(&["--local-memory=48MiB"], Program::compile("syncs/rescued.c", &[]).far).start();
+    job.wait_for_output("now in local memory");
     job.finish().success();
 }
 

@@ -265,6 +265,11 @@ impl Coordinator {
         self.peers.handle_handshake(peer);
     }
 
+    /// The lender has spoken on the connection of an [`Action::Knock`].
+    pub fn handle_knock_answered(&mut self, peer: Peer) {
+        self.peers.handle_knock_answered(peer);
+    }
+
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) {
         // An earlier answer of the same batch may have ended the session.
         if !self.peers[peer].has_session {

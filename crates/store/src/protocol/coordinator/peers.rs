@@ -3,6 +3,9 @@
 //! Only this module suspects a lender, and only when it has asked and had no answer in time, or failed twice to get
 //! through, or when the lender takes no data. The time allowed follows the slowest answers that any lender has lately given. A suspect is asked again and
 //! again, and is trusted as soon as it answers: a lender is *gone* only when that has been proved to the job.
+//!
+//! TCP repeats a lost packet after 200 ms, and again after 600, which is longer than the least patience. So while an answer is late the
+//! job *knocks*: it opens a fresh connection, on which the lender speaks first. A paused lender does not, and is noticed as soon as ever.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,6 +25,10 @@ const MAX_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_FACTOR: u32 = 4;
 /// A suspect gets up to this many times the patience, so that a network far slower than was thought can be learnt.
 const MAX_SUSPECT_FACTOR: u32 = 8;
+/// A lender whose answer is late is knocked at so many times in one patience. A knock's packets may be lost too.
+const KNOCKS_PER_PATIENCE: u32 = 4;
+/// The session with a lender that answers knocks may be silent for this many times as long: for TCP's third repeat, after 1.4 s.
+const LIVING_FACTOR: u32 = 4;
 /// No lender is believed if it says that a request takes longer.
 const MAX_SLOWEST_REQUEST: Duration = Duration::from_secs(3600);
 
@@ -31,6 +38,8 @@ pub(crate) enum Action {
     /// Open a session. Commands for the peer wait until its handshake is done.
     Connect(Peer, Contact, u64),
     Send(Peer, Command),
+    /// Open a further connection, and report if the lender says anything on it. That proves nothing, and only prolongs a wait.
+    Knock(Peer, Contact),
     /// Close the session, and report nothing more of it.
     Disconnect(Peer),
 }
@@ -132,6 +141,9 @@ pub(super) struct Lender {
     pub answered_at: Duration,
     /// When it last answered, or began to be awaited.
     quiet_since: Duration,
+    knocked_at: Duration,
+    /// When it last answered a knock.
+    alive_at: Duration,
     retry_at: Duration,
 }
 
@@ -181,6 +193,8 @@ impl Lender {
             answered_liveness_probe: 0,
             answered_at: Duration::ZERO,
             quiet_since: Duration::ZERO,
+            knocked_at: Duration::ZERO,
+            alive_at: Duration::ZERO,
             retry_at: Duration::ZERO,
         }
     }
@@ -253,6 +267,11 @@ impl Lender {
         std::mem::replace(&mut self.member.draining, is_draining) != is_draining
     }
 
+    /// Since when it has shown no sign of life, on its session or off it.
+    fn unheard_since(&self) -> Duration {
+        self.quiet_since.max(self.alive_at)
+    }
+
     fn contact(&self) -> Contact {
         Contact {
             id: self.member.id,
@@ -285,6 +304,8 @@ pub(super) struct Peers {
     /// See [`Config::awaits_second_host`].
     pub awaits_second_host: bool,
     pub standstill: Standstill,
+    /// Until then, copies are known to be moving to make room. A repair that lacks room is not waiting in vain.
+    pub room_is_coming_until: Duration,
     /// No lender is asked to stand by for now. See [`super::shortfall`].
     pub are_standbys_waived: bool,
     has_holds: bool,
@@ -327,6 +348,7 @@ impl Peers {
             patience: least_patience,
             awaits_second_host: config.awaits_second_host,
             standstill: Standstill::default(),
+            room_is_coming_until: Duration::ZERO,
             are_standbys_waived: false,
             has_holds: config.has_holds,
             detours: Detours::default(),
@@ -367,7 +389,7 @@ impl Peers {
 
     /// Whether a lender may run out of time, or be due a pull's heartbeat, so soon.
     pub fn has_timer_within(&self, time: Duration) -> bool {
-        let is_due = |it: &Lender| !it.awaited.is_empty() && self.now + time >= it.quiet_since + self.patience;
+        let is_due = |it: &Lender| !it.awaited.is_empty() && self.now + time >= it.unheard_since() + self.patience;
         self.lenders.iter().any(|lender| (is_due(lender) && lender.is_up()) || lender.pulls_in > 0)
     }
 
@@ -623,6 +645,10 @@ impl Peers {
         self[peer].quiet_since = self.now;
     }
 
+    pub fn handle_knock_answered(&mut self, peer: Peer) {
+        self[peer].alive_at = self.now;
+    }
+
     /// True if the lender was a suspect until now, or has begun or ceased to drain.
     pub fn handle_answer(&mut self, peer: Peer, answer: &Answer) -> bool {
         let lender = &mut self.lenders[peer.index()];
@@ -630,7 +656,11 @@ impl Peers {
             // The news may be that a copy has gone.
             let liveness_probe = lender.awaited.pop_front().filter(|_| !answer.room.has_news);
             lender.answered_liveness_probe = liveness_probe.unwrap_or(lender.answered_liveness_probe);
-            self.slowest_answer = self.slowest_answer.max(self.now - lender.quiet_since);
+            // An answer that only knocks have saved tells of its own connection, and must not make the job slower to notice a pause.
+            let taken = self.now - lender.quiet_since;
+            if taken < self.patience || lender.alive_at <= lender.quiet_since {
+                self.slowest_answer = self.slowest_answer.max(taken);
+            }
         }
         lender.frees.pop_front_if(|oldest| match answer.outcome {
             Outcome::Freed(slab) => matches!(*oldest, Command::Free { slab: freed, .. } if freed == slab),
@@ -680,6 +710,9 @@ impl Peers {
     pub fn handle_loss(&mut self, peer: Peer, loss: Loss) {
         let lender = &mut self.lenders[peer.index()];
         let was_up = lender.is_up();
+        // If only the session is at fault, a new one is tried first. But knocks are small, and say nothing of large packets.
+        let is_alive = lender.alive_at > lender.quiet_since && self.now < lender.alive_at + self.patience;
+        let loss = if loss == Loss::Silent && is_alive && !lender.owes_probe { Loss::Broken } else { loss };
         let is_displaced = matches!(loss, Loss::Displaced(_));
         self.actions.extend(lender.has_session.then_some(Action::Disconnect(peer)));
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
@@ -732,8 +765,13 @@ impl Peers {
             // Frees wait until it is listed again. Calling all that have ever left would use up the sockets.
             let is_wanted = lender.is_listed || lender.copies > 0;
             if !lender.awaited.is_empty() {
-                if quiet >= patience * (lender.strikes + 1).min(MAX_SUSPECT_FACTOR) {
+                let limit = patience * (lender.strikes + 1).min(MAX_SUSPECT_FACTOR);
+                let knock_at = lender.unheard_since().max(lender.knocked_at) + patience / KNOCKS_PER_PATIENCE;
+                if now - lender.unheard_since() >= limit || quiet >= limit * LIVING_FACTOR {
                     silent.push(peer);
+                } else if lender.is_up() && now >= knock_at {
+                    self.actions.push_back(Action::Knock(peer, lender.contact()));
+                    self[peer].knocked_at = now;
                 }
             } else if lender.has_session {
                 if is_beat || (lender.pulls_in + lender.pulls_out > 0 && quiet >= QUICK_HEARTBEAT_PERIOD) {
@@ -800,6 +838,30 @@ mod tests {
         let mut peers = Peers::with_lenders(&[1]);
         [Loss::Broken, Loss::Silent].into_iter().for_each(|loss| peers.handle_loss(Peer(0), loss));
         assert_eq!(peers.actions.iter().filter(|it| matches!(it, Action::Disconnect(_))).count(), 1);
+    }
+
+    /// When the session ends with a lender that answers no ping, and answers knocks until `paused_at`; and whether it is still up.
+    fn end_of_a_silent_session(paused_at: Duration) -> (Duration, bool) {
+        let mut peers = Peers::with_lenders(&[1]);
+        let began = peers.now;
+        peers.handle_handshake(Peer(0));
+        while peers.watch().is_empty() {
+            while let Some(action) = peers.poll_action() {
+                if matches!(action, Action::Knock(..)) && peers.now < began + paused_at {
+                    peers.handle_knock_answered(Peer(0));
+                }
+            }
+            peers.now += Duration::from_millis(10);
+        }
+        peers.handle_loss(Peer(0), Loss::Silent);
+        (peers.now - began, peers[Peer(0)].is_up())
+    }
+
+    #[test]
+    fn a_lender_that_answers_knocks_stays_up_and_one_that_pauses_is_a_suspect_within_the_patience() {
+        assert_eq!(end_of_a_silent_session(Duration::ZERO), (LEAST_PATIENCE, false));
+        assert_eq!(end_of_a_silent_session(LEAST_PATIENCE * 9 / 8), (2 * LEAST_PATIENCE, false));
+        assert_eq!(end_of_a_silent_session(Duration::from_hours(1)), (LEAST_PATIENCE * LIVING_FACTOR, true));
     }
 
     #[test]

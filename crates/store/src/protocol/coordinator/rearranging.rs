@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::convert::identity;
 use std::time::Duration;
 
+use farside_transport::Progress;
 use farside_wire::control::{Claim, Command, Help};
 use farside_wire::{JobId, can_repair_any_loss, most_heap_bytes};
 
@@ -37,7 +38,7 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 const SLABS_PER_PERIOD: usize = 64;
 /// An effort ends after so many rounds in a row that have brought no progress.
 const FRUITLESS_ROUNDS: u32 = 8;
-/// The next round begins after this long, even if copies are still moving.
+/// The next round begins when no byte of this one's steps has arrived for this long, even if copies are still being made.
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
 /// A job that has sent a lender nothing for this long is stopped or dead, and is not waited for.
 const HELPER_SILENCE: Duration = Duration::from_secs(3);
@@ -88,7 +89,12 @@ pub(super) struct Rearranging {
     /// The next one is to be [locked](Survey::begin_locked).
     pub needs_lock: bool,
     effort: Option<Effort>,
-    round_ends: Duration,
+    /// Of the latest round's steps, if there has been one.
+    round: Option<Progress>,
+    /// Each lender's latest [`Books::arrived_bytes`](farside_wire::control::Books::arrived_bytes).
+    arrived_bytes: BTreeMap<Peer, u64>,
+    /// The latest appeal has asked the other jobs to move copies.
+    has_asked_for_steps: bool,
     appealed_at: Option<Duration>,
     /// When it last planned a round of steps, for itself or for another job.
     planned_at: Option<Duration>,
@@ -119,7 +125,16 @@ impl Rearranging {
 
     /// A reservation needs room. What is under way already gets the time of a round.
     pub fn begin(&mut self, now: Duration) {
-        (self.survey_at, self.round_ends) = (now, now + LONGEST_ROUND);
+        self.survey_at = now;
+        self.begin_round(now);
+    }
+
+    fn begin_round(&mut self, now: Duration) {
+        self.round.get_or_insert_default().excuse(now);
+    }
+
+    fn has_round_stood_still(&self, limit: Duration, now: Duration) -> bool {
+        self.round.is_none_or(|round| round.has_stood_still(limit, now))
     }
 
     pub fn handle_review(&mut self, are_slabs_waiting: bool, now: Duration) {
@@ -149,7 +164,8 @@ impl Rearranging {
                 self.helpers.insert((peer, job), unchanged.copied().unwrap_or((commands, now)));
             }
         }
-        now < self.round_ends + HELPER_SILENCE && self.helpers.values().any(|&(_, at)| now < at + HELPER_SILENCE)
+        !self.has_round_stood_still(LONGEST_ROUND + HELPER_SILENCE, now)
+            && self.helpers.values().any(|&(_, at)| now < at + HELPER_SILENCE)
     }
 }
 
@@ -224,12 +240,33 @@ impl Coordinator {
     /// Whether the books are still changing by the job's own doing.
     fn is_moving(&self) -> bool {
         let mut unsettled = self.unsettled.iter().filter_map(|slab| self.slabs[slab.index()].as_ref());
-        self.peers.now < self.rearranging.round_ends && unsettled.any(Replicas::is_busy)
+        !self.rearranging.has_round_stood_still(LONGEST_ROUND, self.peers.now) && unsettled.any(Replicas::is_busy)
+    }
+
+    /// Has the round, and all that wait for its room, go on for as long as bytes arrive while its steps are under way.
+    fn follow_steps(&mut self, survey: &Survey, awaits_helpers: bool) {
+        let (now, this) = (self.peers.now, &mut self.rearranging);
+        this.arrived_bytes.extend(survey.books.iter().map(|(&peer, books)| (peer, books.arrived_bytes)));
+        // Repairs and drains bring bytes too. They must not put off the next round, which they may be waiting for.
+        let mut unsettled = self.unsettled.iter().filter_map(|slab| self.slabs[slab.index()].as_ref());
+        let has_steps =
+            (awaits_helpers && this.has_asked_for_steps) || unsettled.any(|slab| slab.standbys.planned.is_some());
+        if let Some(round) = &mut this.round
+            && has_steps
+            && round.note(this.arrived_bytes.values().sum(), now)
+        {
+            for reservation in self.reservations.iter_mut().filter(|it| it.is_waiting_for_room) {
+                reservation.began = now;
+            }
+            self.peers.room_is_coming_until = now + LONGEST_ROUND;
+        }
     }
 
     fn act_on(&mut self, survey: &Survey) {
+        let awaits_helpers = self.rearranging.awaits_helpers(survey, self.peers.now);
+        self.follow_steps(survey, awaits_helpers);
         let is_moving = self.is_moving();
-        let may_begin_round = !(self.rearranging.awaits_helpers(survey, self.peers.now) || is_moving);
+        let may_begin_round = !(awaits_helpers || is_moving);
         // A lender that has only just fallen silent would make the books misleading.
         let may_begin_round = may_begin_round && !Shortfall::is_impending(&self.peers);
         let waiting = self.reservations.iter().position(|it| it.is_waiting_for_room);
@@ -281,7 +318,7 @@ impl Coordinator {
         }
         let has_dropped = self.drop_extra_copies();
         if !(was_moving || self.is_moving()) {
-            self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
+            self.rearranging.begin_round(self.peers.now);
             if self.is_cluster_whole(survey) && self.move_into_holds(survey) {
                 // The books have yet to show that.
             } else if matches!(help, Help::MakeWay { .. }) {
@@ -454,7 +491,7 @@ impl Coordinator {
         effort.count_round((2 * survey.heap_bytes(&self.peers)).saturating_sub(kept_bytes));
         let goes_on = effort.fruitless_rounds < FRUITLESS_REGAINING_ROUNDS;
         if goes_on {
-            self.rearranging.round_ends = self.peers.now + LONGEST_ROUND;
+            self.rearranging.begin_round(self.peers.now);
             self.regain(survey, effort.fruitless_rounds);
             self.rearranging.regaining = Some(effort);
         }
@@ -534,7 +571,7 @@ impl Coordinator {
         may_help: bool,
     ) -> bool {
         let now = self.peers.now;
-        self.rearranging.round_ends = now + LONGEST_ROUND;
+        self.rearranging.begin_round(now);
         if self.drop_extra_copies() {
             return true;
         }
@@ -568,6 +605,7 @@ impl Coordinator {
 
     pub(super) fn appeal(&mut self, help: impl Fn(Peer) -> Help, survey: &Survey) {
         self.rearranging.appealed_at = Some(self.peers.now);
+        self.rearranging.has_asked_for_steps = survey.books.keys().any(|&peer| help(peer) != Help::DropSpares);
         survey.books.keys().for_each(|&peer| self.peers.send(peer, Command::Appeal(help(peer))));
     }
 

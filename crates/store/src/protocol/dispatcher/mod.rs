@@ -307,6 +307,12 @@ impl<P: Payload> Dispatcher<P> {
         self.waits.handle_progress(link);
     }
 
+    /// The link's requests wait for a socket or for the window of writes. Its lenders have not been asked, so this is not their silence.
+    pub fn handle_unasked(&mut self, link: LinkId) {
+        self.lenders.queue_mut(link).note_progress();
+        self.waits.handle_unasked(link);
+    }
+
     /// The caller leaves the links alone, until it next lets time pass.
     pub fn handle_leaving(&mut self) {
         self.waits.was_left_alone = true;

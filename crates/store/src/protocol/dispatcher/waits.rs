@@ -40,6 +40,11 @@ impl Waits {
         }
     }
 
+    /// The link's requests are waiting in the job, so the time from the last [`Self::handle_time`] to the next is not its lenders'.
+    pub fn handle_unasked(&mut self, link: LinkId) {
+        self.awaited.retain(|&awaited| awaited != link);
+    }
+
     pub fn handle_progress(&mut self, link: LinkId) {
         if self.was_left_alone {
             for peer in link.peers() {
@@ -76,4 +81,21 @@ impl Waits {
 fn count_of(counts: &mut Vec<Count>, peer: Peer) -> &mut Count {
     counts.resize(counts.len().max(peer.index() + 1), Count::default());
     &mut counts[peer.index()]
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::Class;
+
+    use super::*;
+
+    #[test]
+    fn a_lender_is_not_charged_for_the_time_in_which_the_job_holds_its_writes_back() {
+        let links = [0, 1].map(|peer| LinkId::direct(Class::WriteBack, Peer(peer)));
+        let (mut waits, mut notices) = (Waits::default(), Vec::new());
+        waits.handle_time(Duration::ZERO, &links, &mut notices);
+        waits.handle_unasked(links[0]);
+        waits.handle_time(BALANCING_PERIOD, &links, &mut notices);
+        assert!(matches!(notices[..], [Notice::Waited(Peer(1), wait)] if wait.time == BALANCING_PERIOD));
+    }
 }

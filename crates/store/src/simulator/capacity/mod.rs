@@ -11,6 +11,7 @@ mod regaining;
 mod restarts;
 mod shrinking;
 mod sizing;
+mod slow_moves;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -332,6 +333,8 @@ impl Job {
                     _ = self.sessions.insert(peer, Session { number, ..Session::default() })
                 }
                 Action::Send(peer, command) => self.sessions.get_mut(&peer).unwrap().commands.push_back(command),
+                // No packet is lost here, so a lender that is late would not answer it.
+                Action::Knock(..) => {}
                 Action::Disconnect(peer) => _ = self.sessions.remove(&peer),
             }
         }

@@ -35,6 +35,16 @@ impl Replicas {
         }
     }
 
+    /// Ends a repair that writes are waiting for, if the lost copy is back. It has missed none of them, so a fence is all that it needs.
+    /// That is done once, or the slab would never leave a lender that comes and goes.
+    pub(super) fn call_off_needless_repair(&mut self, peers: &mut Peers) {
+        let is_repair = self.change.as_ref().is_some_and(|change| peers.one_per_host(change.kept.clone()).len() < 2);
+        if is_repair && self.is_urgent && !self.was_called_off && self.hosts_in_reach(peers) >= 2 {
+            self.was_called_off = true;
+            self.abort(peers);
+        }
+    }
+
     /// Returns the bytes that were copied, if this completes a change.
     pub fn handle_fenced(&mut self, peer: Peer, epoch: Epoch, peers: &mut Peers) -> Option<u64> {
         let change = self.change.as_mut().filter(|_| epoch == self.epoch)?;
@@ -238,6 +248,7 @@ impl Replicas {
             new.end(peers);
             kept.push(new.target);
             self.failed_pulls = 0;
+            self.was_called_off = false;
         }
         self.floor = self.epoch;
         let dropped = self.copies.iter().filter(|peer| !kept.contains(peer));
@@ -277,6 +288,20 @@ mod tests {
     use super::*;
     use crate::protocol::coordinator::peers::Loss;
     use crate::protocol::coordinator::standby::Standbys;
+
+    #[test]
+    fn writes_wait_for_a_repair_whose_lost_lender_has_returned_only_the_second_time() {
+        let (mut peers, id) = (Peers::with_lenders(&[1; 3]), SlabId(0));
+        let mut slab = Replicas::new(id, 0, (0..2).map(Peer).collect(), Standbys::new(id, 0));
+        let goes_on = [(); 2].map(|()| {
+            let new = slab.order(Peer(0), Peer(2), Claim::Unpromised, &peers);
+            slab.start([Peer(0)].into_iter().collect(), Some(new), &mut peers);
+            slab.is_urgent = true;
+            slab.plan(&mut peers, &mut fastrand::Rng::with_seed(1));
+            slab.change.take().is_some_and(|change| change.new.is_some())
+        });
+        assert_eq!(goes_on, [false, true]);
+    }
 
     #[test]
     fn a_slab_rests_after_a_failed_move_but_not_after_a_failed_repair() {

@@ -111,6 +111,8 @@ pub(super) struct Replicas {
     /// The lenders that have had no room for it, until a [review](Self::review) forgets that.
     refusals: Vec<Peer>,
     failed_pulls: u32,
+    /// A repair has been called off, and no new copy has been made since.
+    was_called_off: bool,
     rests_until: Duration,
     /// Since it last had all its copies in reach, the time in which nothing could be done for it, as of `planned_at`.
     hopeless_for: Duration,
@@ -143,6 +145,7 @@ impl Replicas {
             entrusted: Copies::new(),
             refusals: Vec::new(),
             failed_pulls: 0,
+            was_called_off: false,
             rests_until: Duration::ZERO,
             hopeless_for: Duration::ZERO,
             planned_at: None,
@@ -331,11 +334,13 @@ impl Replicas {
 
     /// Starts the change that brings it closer to being settled, if one can be started now.
     pub fn plan(&mut self, peers: &mut Peers, rng: &mut fastrand::Rng) {
+        self.call_off_needless_repair(peers);
         if self.change.is_none() {
             self.plan_change(peers, rng);
         }
         self.let_writes_go_on(peers);
-        let is_waiting_in_vain = self.change.is_none() && self.is_hopeless(peers);
+        let is_room_coming = self.lacks_room && peers.now < peers.room_is_coming_until;
+        let is_waiting_in_vain = self.change.is_none() && self.is_hopeless(peers) && !is_room_coming;
         if let Some(then) = std::mem::replace(&mut self.planned_at, is_waiting_in_vain.then_some(peers.now)) {
             self.hopeless_for += peers.now - then;
         }

@@ -1,0 +1,56 @@
+//! Making room over links so slow that one slab takes longer than any timeout.
+
+use std::time::Duration;
+
+use farside_wire::SLAB_UNIT_BYTES;
+
+use super::Cluster;
+use crate::protocol::Placement;
+
+const TIME_OF_A_MOVE: Duration = Duration::from_secs(150);
+
+/// Whether the `asker` is granted an array that fits once copies of the first job have moved to two new lenders. Those copies take
+/// their time, in which `bytes_per_step` arrive.
+fn is_granted(asker: usize, bytes_per_step: usize) -> bool {
+    let mut cluster = Cluster::new(1, &[(0, 64), (1, 64), (2, 64), (3, 64)], 2, 1);
+    while cluster.take(0, &[4; 2]) {}
+    (4..6).for_each(|host| cluster.join(host.to_string(), 200));
+    cluster.jobs[asker].coordinator.handle_reserve(0, &[4 * SLAB_UNIT_BYTES; 30], Placement::new(0));
+    (cluster.jobs[asker].is_reserving, cluster.jobs[asker].refusals) = (true, 0);
+    let (began, mut moves) = (cluster.now, Vec::new());
+    while cluster.jobs[asker].is_reserving {
+        assert!(cluster.now - began < 20 * TIME_OF_A_MOVE, "no answer: {:?}", cluster.books());
+        cluster.step_unchecked();
+        let (job, now) = (&mut cluster.jobs[0], cluster.now);
+        for (&peer, session) in &mut job.sessions {
+            moves.extend(session.pulls.drain(..).map(|(pull, copy)| (peer, pull, copy, now + TIME_OF_A_MOVE)));
+        }
+        moves.retain(|(peer, pull, copy, ends_at)| {
+            let ledger = cluster.lenders[peer.index()].ledger.as_mut().unwrap();
+            ledger.count_arrival(copy, bytes_per_step);
+            if now >= *ends_at {
+                let answer = ledger.finish_pull(job.id, pull, copy, true);
+                job.sessions.get_mut(peer).unwrap().answers.push_back(answer);
+            }
+            now < *ends_at
+        });
+    }
+    let is_granted = cluster.jobs[asker].refusals == 0;
+    assert!(!is_granted || cluster.now - began >= TIME_OF_A_MOVE, "it needed no move");
+    is_granted
+}
+
+#[test]
+fn an_allocation_waits_while_the_jobs_own_copies_move_slowly_to_make_room() {
+    assert!(is_granted(0, 1));
+}
+
+#[test]
+fn an_allocation_waits_while_another_jobs_copies_move_slowly_to_make_room() {
+    assert!(is_granted(1, 1));
+}
+
+#[test]
+fn an_allocation_is_refused_if_the_copies_that_would_make_room_stand_still() {
+    assert!(!is_granted(0, 0) && !is_granted(1, 0));
+}
