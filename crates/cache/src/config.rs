@@ -26,6 +26,10 @@ pub struct Config {
     pub sections: bool,
     /// Whether dirty bytes are bounded and cleaned continuously.
     pub pacing: bool,
+    /// Whether lines may be huge pages. Without, no move has to split one, and lines arrive by a copy.
+    pub huge_pages: bool,
+    /// Whether pages may leave by `UFFDIO_MOVE`. Without, they are copied, and there are no huge pages either.
+    pub moves: bool,
     /// Called once, just before the cache ends the job with this status, 69 or 78. It may call `stats` and `usage`, and nothing else.
     pub before_exit: fn(i32),
     /// Called before each write to the lenders, before a line begins to take writes in sectors, and now and then while
@@ -84,6 +88,8 @@ impl Config {
             hints: true,
             sections: true,
             pacing: true,
+            huge_pages: true,
+            moves: true,
             before_exit: |_| (),
             before_write: || (),
             forks: ForkHooks {

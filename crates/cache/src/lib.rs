@@ -162,7 +162,10 @@ impl Cache {
 
         let (table, restrictions) = (Table::new()?, leak(Restrictions::new()?));
         let lanes = leak(store.lanes(cores, config.budget_bytes, LaneJob { config, counters, budget })?);
-        let lines = leak(Lines::new(counters, table, budget, restrictions, userfault)?);
+        let lines = leak(Lines::new(counters, table, budget, restrictions, userfault, config.moves)?);
+        if !(config.huge_pages && config.moves) {
+            lines.expect_references();
+        }
         let evictor = leak(Evictor::new(config, lines, lanes));
         lanes.send_held_write.get_or_init(|| Box::new(move || _ = evictor.send_oldest_parked(|| 0)));
         let sharing = leak(Sharing::new(evictor, free_bytes, cores)?);

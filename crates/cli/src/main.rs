@@ -4,6 +4,7 @@
 //! handed to `farside-tune`, which lies beside it.
 
 mod commands;
+mod kernel;
 mod scratch;
 mod table;
 mod tuner;

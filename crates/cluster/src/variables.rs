@@ -17,6 +17,8 @@ pub const ETCD_KEY_FILE: &str = "FARSIDE_ETCD_KEY_FILE";
 pub const TLS: &str = "FARSIDE_TLS";
 /// A lender's rack.
 pub const RACK: &str = "FARSIDE_RACK";
+/// Whether a kernel before 6.17 has been mended by its vendor: see `farside run`'s option of that name.
+pub const MENDED_KERNEL: &str = "FARSIDE_MENDED_KERNEL";
 /// How much a lender logs.
 pub const LOG: &str = "FARSIDE_LOG";
 
@@ -40,6 +42,7 @@ const KNOWN: &[&str] = &[
     ETCD_KEY_FILE,
     TLS,
     RACK,
+    MENDED_KERNEL,
     LOG,
     GOVERNOR,
     farside_launch::CHILDREN_VARIABLE,

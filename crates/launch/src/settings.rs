@@ -82,4 +82,8 @@ pub struct Without {
     pub balancing: bool,
     /// Compressing writes and large replies while the link is the narrowest place.
     pub packing: bool,
+    /// Far memory has only small pages.
+    pub huge_pages: bool,
+    /// Pages are copied, and never moved.
+    pub moves: bool,
 }

@@ -197,6 +197,13 @@ impl Cluster {
         command
     }
 
+    /// The two forms of [`Self::run`] for kernels that can crash in a move: without huge pages, and without moves. A move kills the second.
+    pub fn runs_on_old_kernels(&self, options: &[&str], program: impl AsRef<OsStr>) -> [Command; 2] {
+        let mut copying = self.command(crate::Program::compile("cluster/without_moves.c", &[]).stock);
+        copying.args(["farside", "run", "--without=moves"]).args(options).arg("--").arg(&program);
+        [self.run(&[options, &["--without=huge-pages"]].concat(), program), copying]
+    }
+
     /// `farside status --json`, with the lenders in the order of their numbers. A silent lender costs it 3 s.
     pub fn status(&self) -> Status {
         let mut status: Status = serde_json::from_str(&self.farside(&["status", "--json"]).success()).unwrap();

@@ -192,7 +192,8 @@ impl LineGuard<'_> {
         let (lines, mut frame) = (self.lines, self.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.
         unsafe {
-            if lines.is_intercepting()
+            if lines.may_move
+                && lines.is_intercepting()
                 && !self.was_inherited()
                 && self.is_huge()
                 && self.move_huge_page(&lines.restrictions.frozen(self.id), &mut frame).is_none()

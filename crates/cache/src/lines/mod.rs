@@ -1,6 +1,7 @@
 //! Each line's locked record, and the one place where [`protocol`](crate::protocol)'s effects are carried out.
 //! Nothing here waits for memory or uses the network.
 
+mod copying;
 mod effects;
 pub mod footprint;
 pub mod fork_clock;
@@ -148,6 +149,8 @@ pub struct Lines {
     /// A device may be holding clean pages, to read them.
     has_devices: AtomicBool,
     needs_reference_test: OnceLock<fn() -> bool>,
+    /// Otherwise pages leave by [`copying`].
+    may_move: bool,
     /// Held while a collapse takes 2 MiB that are not charged. The budget's slack has room for one such at a time.
     growing_by_a_line: Box<Lock<()>>,
     without_huge_pages: std::sync::Once,
@@ -174,6 +177,7 @@ impl Lines {
         budget: &'static Budget,
         restrictions: &'static Restrictions,
         userfault: &'static Userfault,
+        may_move: bool,
     ) -> io::Result<Self> {
         Ok(Self {
             chunks: ZeroedArray::new()?,
@@ -181,6 +185,7 @@ impl Lines {
             intercepting: AtomicBool::new(false),
             has_devices: AtomicBool::new(false),
             needs_reference_test: OnceLock::new(),
+            may_move,
             growing_by_a_line: Box::new(Lock::new(())),
             without_huge_pages: std::sync::Once::new(),
             kept_small: AtomicUsize::new(0),

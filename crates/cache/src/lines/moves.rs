@@ -12,15 +12,14 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::copying::{COPIED_PAGES, Copied};
+use super::references::may_migrate;
 use super::{LineGuard, Lines};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::budget::{Frame, SPARSE_SLOTS};
 use crate::protocol::{Event, State};
 use crate::restrictions::frozen::Frozen;
 use crate::sys;
-
-/// So many pages are copied at a time, which the budget does not count twice.
-const COPIED_PAGES: usize = 64;
 
 /// What a line's memory consists of.
 #[derive(PartialEq)]
@@ -38,6 +37,15 @@ impl LineGuard<'_> {
     /// # Safety
     /// The pages are mapped, and dirty or in a whole line. The frame is an empty slot.
     pub(super) unsafe fn move_to_frame(&mut self, pages: PageSet, frozen: &Frozen, frame: &mut Frame) -> Option<usize> {
+        if !self.lines.may_move {
+            // SAFETY: passed on to the caller.
+            match unsafe { self.copy_to_frame(pages, frame) } {
+                Copied::All => return None,
+                Copied::NoneAsHeld => return Some(0),
+                // Only a move can tell, then. Pages that have just been touched are the last that the kernel would swap.
+                Copied::NoneAsUntested => self.make_pages_our_own(pages),
+            }
+        }
         let (mut rest, mut tried_at, mut failures) = (pages, 0, 0);
         loop {
             let mut first_unmoved = rest.runs().next()?.start;
@@ -85,7 +93,8 @@ impl LineGuard<'_> {
     /// # Safety
     /// Nothing is mapped at `to`, and nothing writes to this line.
     pub(super) unsafe fn move_to_line(&mut self, to: LineId) {
-        let (lines, grain) = (self.lines, self.grain(PageSet::ALL, false));
+        let lines = self.lines;
+        let grain = if lines.may_move { self.grain(PageSet::ALL, false) } else { Grain::Held };
         // Only a slot is known to have no page table.
         let mut frame = self.slot();
         // SAFETY: passed on to the caller.
@@ -237,7 +246,7 @@ impl LineGuard<'_> {
 
     /// By the kernel's test, or where that is forbidden by what we know.
     fn seems_unreferenced(&self) -> bool {
-        let by_test = self.lines.is_line_referenced(self.id).map(|is_referenced| !is_referenced);
+        let by_test = self.lines.is_referenced_in_place(&self.id.range()).map(|is_referenced| !is_referenced);
         by_test.unwrap_or_else(|| self.is_small || !self.lines.expects_references())
     }
 
@@ -308,11 +317,12 @@ impl Lines {
     /// # Safety
     /// The line has been locked since they left.
     pub(super) unsafe fn undo_move(&self, frame: &Frame, pages: PageSet, frozen: &Frozen, to: LineId) {
+        let were_moved = self.may_move || !may_migrate();
         frozen.with_matching_frame(frame.start(), || {
             for run in pages.runs() {
                 // SAFETY: nothing else maps a locked line.
                 unsafe {
-                    self.move_or_copy(&page_range(frame.start(), &run), page_range(to.start(), &run).start, true)
+                    self.move_or_copy(&page_range(frame.start(), &run), page_range(to.start(), &run).start, were_moved)
                 };
             }
         });

@@ -33,6 +33,11 @@ pub fn do_without_mbind() {
     MAY_MIGRATE.store(false, SeqCst);
 }
 
+/// False once the kernel has refused `mbind`, which is the only test of pages that stay where they are.
+pub(super) fn may_migrate() -> bool {
+    MAY_MIGRATE.load(SeqCst)
+}
+
 /// False once the kernel has refused both ways to test pages for references.
 pub fn may_test_references() -> bool {
     MAY_MIGRATE.load(SeqCst) || MAY_COLLAPSE.load(SeqCst)
@@ -134,14 +139,14 @@ impl Lines {
             .or_else(|| test_if(&MAY_COLLAPSE, || self.resists_collapse(frame, pages)))
     }
 
-    /// Whether the kernel refers to a page of a mapped line just now. `None` if it forbids `mbind`.
-    pub(super) fn is_line_referenced(&self, id: LineId) -> Option<bool> {
-        test_if(&MAY_MIGRATE, || sys::resists_migration(&id.range())).inspect(|_| sys::reset_placement(&id.range()))
+    /// Whether the kernel refers to a page in this `part` of a line just now. `None` if it forbids `mbind`.
+    pub(super) fn is_referenced_in_place(&self, part: &Range<usize>) -> Option<bool> {
+        test_if(&MAY_MIGRATE, || sys::resists_migration(part)).inspect(|_| sys::reset_placement(part))
     }
 
     /// Whether the kernel may yet write to a page of a write-protected line. Without `mbind`, the absence of pins proves as much as it does for an eviction.
     pub(crate) fn may_be_written(&self, id: LineId, is_unpinned: fn(&Range<usize>) -> bool) -> bool {
-        self.is_line_referenced(id).unwrap_or_else(|| {
+        self.is_referenced_in_place(&id.range()).unwrap_or_else(|| {
             sys::await_remote_copies();
             self.needs_reference_test.get().is_some_and(|is_needed| is_needed()) || !is_unpinned(&id.range())
         })

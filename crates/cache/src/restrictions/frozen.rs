@@ -121,12 +121,7 @@ impl Frozen<'_> {
         }
         let start = self.id.start();
         // SAFETY: the source is readable, and the frame is the caller's.
-        let copy = |from: usize, to: Range<usize>| unsafe {
-            // Even a stray read of the empty frame maps zeros there, which the kernel's copy would leave as they are.
-            while !userfault.copy(from, &to, true) {
-                sys::drop_pages(&to);
-            }
-        };
+        let copy = |from: usize, to: Range<usize>| unsafe { userfault.copy_to_frame(from, &to) };
         // SAFETY: passed on to the caller.
         unsafe {
             for run in pages.without(&self.hidden).runs() {

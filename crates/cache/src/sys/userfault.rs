@@ -192,6 +192,20 @@ impl Userfault {
         was_empty
     }
 
+    /// Fills a part of an empty frame with the bytes at `from`.
+    ///
+    /// # Safety
+    /// Those are readable, and the frame is the caller's.
+    pub(crate) unsafe fn copy_to_frame(&self, from: usize, to: &Range<usize>) {
+        // SAFETY: passed on to the caller.
+        unsafe {
+            // Even a stray read of the empty frame maps zeros there, which the kernel's copy would leave as they are.
+            while !self.copy(from, to, true) {
+                super::drop_pages(to);
+            }
+        }
+    }
+
     /// Maps the shared page of zeros at `page`, unless something is there. A write makes it private, without a fault
     /// of ours.
     ///

@@ -17,6 +17,8 @@ use farside_cluster::values::show_size;
 use farside_cluster::{host, jobs, placement, risks, variables};
 use farside_supervisor::os::tools;
 
+use crate::kernel::MoveHazard;
+
 /// A stable Rust whose LLVM is the pass's.
 const FITTING_RUST: &str = "1.95.0";
 /// The program's own, the most sockets that a job holds, and the runtime's few other files.
@@ -130,17 +132,16 @@ fn seccomp() -> Finding {
     }
 }
 
-/// The last such crash, CVE-2025-38686, was mended in 6.17 and 6.12.43. A vendor's release does not say which fixes it has.
 fn page_moves(release: &str) -> Option<Finding> {
-    let number = |text: &str| text.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok();
-    let version: Vec<u32> = release.split('.').take(3).map_while(number).collect();
-    let is_mended = version[..] >= [6, 17][..] || version.starts_with(&[6, 12]) && version[..] >= [6, 12, 43][..];
-    (!is_mended).then(|| {
-        Warning(format!(
-            "Linux {release} can crash when a job moves a page (UFFDIO_MOVE) that is being swapped or migrated, unless its \
-             vendor has mended CVE-2025-38242 and CVE-2025-38686. Use 6.17 or later, or a 6.12 from 6.12.43 on"
-        ))
-    })
+    let precaution = match MoveHazard::of_this_machine() {
+        MoveHazard::None => return None,
+        MoveHazard::HugePages => "do without huge pages",
+        MoveHazard::AllPages => "copy each page that they evict, as this machine has swap",
+    };
+    Some(Warning(format!(
+        "Linux {release} can crash when a job moves a page that is being swapped or migrated. So jobs {precaution}, and are slower. \
+         Use 6.17 or later, or a 6.12 from 6.12.43 on. If its vendor has mended CVE-2025-38242 and CVE-2025-38686, give jobs --mended-kernel"
+    )))
 }
 
 fn huge_pages(setting: &str) -> Finding {
@@ -457,15 +458,5 @@ mod tests {
         assert!(matches!(huge_pages("always [madvise] never"), Good(_)));
         assert!(matches!(huge_pages("always madvise [never]"), Warning(_)));
         assert!(matches!(huge_pages(""), Warning(text) if text.contains("required")));
-    }
-
-    #[test]
-    fn kernels_that_can_crash_in_a_move_are_named() {
-        for release in ["6.8.0-51-generic", "6.12.42+deb13-amd64", "6.12.0-55.el10.x86_64", "6.14.11", "6.16"] {
-            assert!(matches!(page_moves(release), Some(Warning(text)) if text.contains(release)), "{release}");
-        }
-        for release in ["6.12.43+deb13-amd64", "6.12.107", "6.17.0-5-generic", "6.18", "7.0.1-arch1"] {
-            assert!(page_moves(release).is_none(), "{release}");
-        }
     }
 }

@@ -172,6 +172,8 @@ pub(crate) fn start(
         hints: !without.hints,
         sections: !without.sections,
         pacing: !without.pacing,
+        huge_pages: !without.huge_pages,
+        moves: !without.moves,
         before_exit,
         forks,
         max_budget_bytes: usize::try_from(machine_bytes)?.max(budget_bytes) + place.inherited_bytes,

@@ -73,3 +73,14 @@ fn seed_7002() {
     let case = Case { seed: 7002, threads: 4, steps: 1500, budget_mib: 96, families: ALL_FAMILIES };
     survives_a_lenders_loss(&compile().stock, case);
 }
+
+#[test]
+fn with_the_precautions_for_kernels_that_can_crash_in_a_move() {
+    let (cluster, program) = (Cluster::start(3, "1GiB"), tuned());
+    for mut run in cluster.runs_on_old_kernels(&["--local-memory=96MiB"], &program) {
+        let mut job = run.args(["3", "4", "100", "48", ALL_FAMILIES]).current_dir(program.parent().unwrap()).start();
+        job.send_line("");
+        let output = job.finish().success();
+        assert!(output.starts_with("right: "), "{output}");
+    }
+}

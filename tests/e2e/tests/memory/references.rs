@@ -66,6 +66,18 @@ fn swap_changes_no_result() {
 }
 
 #[test]
+fn pages_that_the_kernel_holds_stay_with_the_precautions_for_kernels_that_can_crash_in_a_move() {
+    let (program, cluster) = (compile(&[]), Cluster::start(3, "256MiB"));
+    for case in ["direct_io", "io_uring_registered_buffers", "robust_mutexes"] {
+        let (arguments, folder) = ([case, "4", "48"], program.far.parent().unwrap());
+        let stock = command(&program.stock).args(arguments).current_dir(folder).success();
+        for mut run in cluster.runs_on_old_kernels(&["--local-memory=48MiB"], &program.far) {
+            assert_eq!(run.args(arguments).current_dir(folder).finish().success_within(BUDGET_MIB), stock, "{case}");
+        }
+    }
+}
+
+#[test]
 fn direct_io_elsewhere_without_mbind() {
     let (stock, job) = run("direct_io_elsewhere_without_mbind", &[]);
     assert!(job.stdout == stock && job.stderr.matches("That is refused").count() == 3, "{}", job.stderr);

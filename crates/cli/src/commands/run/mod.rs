@@ -27,6 +27,7 @@ use farside_supervisor::agent::budget::Budget;
 use farside_supervisor::os::mark;
 use farside_supervisor::{agent, gatekeeper};
 
+use crate::kernel::MoveHazard;
 const EXAMPLES: &str = "\
 Examples:
   farside run --local-memory 48GiB -- ./job.tuned BIG-INPUT
@@ -100,6 +101,11 @@ pub struct Options {
     // See journal/what-each-technique-is-worth.md.
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     without: Vec<Mechanism>,
+    /// The kernel's vendor has mended the crashes that `farside doctor` names, so take no precautions against them
+    // It gives a kernel before 6.17 its full speed: see journal/kernels-that-crash-in-a-move.md. Off by default because a release's
+    // name does not say which fixes it has. Turn it on once the vendor's changelog has them.
+    #[arg(long, env = farside_cluster::variables::MENDED_KERNEL, value_parser = clap::builder::BoolishValueParser::new())]
+    mended_kernel: bool,
     /// Run each tuned loop in the way that was quickest in the run whose --stats file this is, if it exists. It may be this run's too
     // It takes a loop off a plan that is slower than page faults. Off by default because it needs an earlier run's file. Turn it
     // on for a job that repeats. See journal/escape-from-a-crawl.md.
@@ -168,6 +174,10 @@ enum Mechanism {
     Balancing,
     /// Compressing writes and large replies while the network is the narrowest place
     Packing,
+    /// Huge pages for far memory
+    HugePages,
+    /// Evicting pages by a move: they are copied
+    Moves,
 }
 
 pub fn run(options: Options) -> Result<Infallible> {
@@ -198,6 +208,7 @@ pub fn run(options: Options) -> Result<Infallible> {
             .with_context(|| format!("cannot write the --stats file {}", path.display()))
     };
     let (stats_path, stats_stream) = options.stats.as_deref().map(prepare).transpose()?.unzip();
+    let hazard = if options.mended_kernel { MoveHazard::None } else { MoveHazard::of_this_machine() };
     let mut settings = Settings {
         job: farside_cluster::directory::new_job_id()?,
         slot: 0,
@@ -220,6 +231,8 @@ pub fn run(options: Options) -> Result<Infallible> {
             pacing: off(Mechanism::Pacing),
             balancing: off(Mechanism::Balancing),
             packing: off(Mechanism::Packing),
+            huge_pages: off(Mechanism::HugePages) || hazard >= MoveHazard::HugePages,
+            moves: off(Mechanism::Moves) || hazard >= MoveHazard::AllPages,
         },
         governing: match &options.governor {
             _ if off(Mechanism::Governor) => Governing::Off,
