@@ -16,11 +16,13 @@ use libc::user_regs_struct;
 
 use crate::c_library::CLibrary;
 use crate::listener::{Listener, Stopped};
-use crate::threads::{Mappings, Status};
+use crate::threads::{self, Mappings, Status};
 use crate::tracee::{Context, Tracee};
 use crate::unseen::Unseen;
 use crate::{CHILDRENS_SIGNAL, Call, Verdict, bypass};
 
+/// The runtime reserves more than this for its local heap alone.
+const MIN_RUNTIME_ADDRESS_BYTES: usize = 16 << 30;
 /// Only the pages that are touched take memory.
 const STACK_BYTES: usize = 512 << 10;
 /// The stack goes here if it can. The kernel might choose the very addresses to which the call moves a mapping.
@@ -55,6 +57,10 @@ pub(crate) fn hand_back(listener: &Arc<Listener>, stopped: &Stopped, unseen: &mu
         number if crate::sets_user(number) => (true, false),
         _ => return false,
     };
+    // Every new program comes here, and its list of mappings takes longer to read.
+    if threads::address_bytes(thread).is_some_and(|bytes| bytes < MIN_RUNTIME_ADDRESS_BYTES) {
+        return false;
+    }
     let mappings = Mappings::of(thread);
     // Every forked child that has inherited a heap has that handler.
     let may_have_runtime = || Status::of(thread).is_none_or(|status| status.handles(CHILDRENS_SIGNAL));

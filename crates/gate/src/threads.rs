@@ -13,6 +13,12 @@ pub(crate) fn read(thread: i32, name: &str) -> Option<String> {
     Some(String::from_utf8_lossy(&std::fs::read(file_of(thread, name)?).ok()?).into_owned())
 }
 
+/// The size of all its mappings together.
+pub(crate) fn address_bytes(thread: i32) -> Option<usize> {
+    let pages: usize = read(thread, "statm")?.split(' ').next()?.parse().ok()?;
+    Some(pages * farside_abi::PAGE_BYTES)
+}
+
 pub(crate) struct Status(String);
 
 impl Status {

@@ -122,9 +122,14 @@ pub(crate) fn note_fork() {
     }
 }
 
+/// Whether this process has been forked since its `exec`. It has then forgotten what its parent had noted for tuned loops.
+pub(super) fn has_been_forked() -> bool {
+    HAS_BEEN_FORKED.load(SeqCst)
+}
+
 /// Whether this is a dormant step itself, and not one of its forked children.
 pub(super) fn is_unforked() -> bool {
-    is_this_process() && !HAS_BEEN_FORKED.load(SeqCst)
+    is_this_process() && !has_been_forked()
 }
 
 /// Gives a dormant process its one chance to start a runtime, and returns when that is over.

@@ -170,7 +170,7 @@ pub(crate) fn start(
     let config = farside_cache::Config {
         prefetch: !without.prefetch,
         hints: !without.hints,
-        sections: !without.sections,
+        sections: !without.sections && !dormancy::has_been_forked(),
         pacing: !without.pacing,
         huge_pages: !without.huge_pages,
         moves: !without.moves,

@@ -1,6 +1,7 @@
 //! A step has no thread of ours until it needs far memory, and gets that whatever it has done by then.
 
 use farside_e2e::{Cluster, Program, Run, command, scratch, skip};
+use farside_launch::Stats;
 
 const FAR: &str = "1 far\n";
 
@@ -100,4 +101,14 @@ fn a_step_that_has_bound_itself_to_a_processor_does_not_bind_our_threads() {
     assert!(!ours.is_empty() && ours.iter().all(|list| *list == wanted), "{ours:?}");
     job.close_input();
     job.finish().success();
+}
+
+#[test]
+fn a_tuned_step_runs_its_tuned_loops() {
+    let (cluster, folder, program) = (Cluster::start(3, "256MiB"), scratch(), Program::compile("crowd.c", &[]));
+    let mut job = cluster.run(&["--local-memory=96MiB", "--stats=stats.json"], "sh");
+    job.args(["-c", "$0 128 4; exit"]).arg(program.tune(&["32", "4"])).current_dir(&folder);
+    assert_eq!(job.success(), program.stock_output(&["128", "4"]));
+    let stats: Stats = serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap();
+    assert!(stats.sections.iter().any(|section| section.fetched_bytes + section.written_bytes > 0));
 }

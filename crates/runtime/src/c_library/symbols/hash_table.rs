@@ -36,7 +36,12 @@ impl HashTable {
             Style::SystemV => elf::hash(name.to_bytes()),
         };
         let bucket = (hash as usize).checked_rem(self.bucket_count());
-        bucket.into_iter().flat_map(move |bucket| self.chain(bucket))
+        // GNU's words for the symbols are their hashes, but for the lowest bit.
+        let may_match = move |&index: &usize| match self.style {
+            Style::Gnu => self.word(self.chains_start() + index - self.word(1)) | 1 == hash as usize | 1,
+            Style::SystemV => true,
+        };
+        bucket.into_iter().flat_map(move |bucket| self.chain(bucket)).filter(may_match)
     }
 
     /// The symbols in all buckets.
@@ -50,12 +55,7 @@ impl HashTable {
 
     /// The symbols in one bucket. Both styles have a header, the first symbol of each bucket, and then a word for each symbol.
     fn chain(self, bucket: usize) -> impl Iterator<Item = usize> {
-        let buckets_start = match self.style {
-            // After the header of four words comes a Bloom filter, whose entries have two words each.
-            Style::Gnu => 4 + 2 * self.word(2),
-            Style::SystemV => 2,
-        };
-        let chains_start = buckets_start + self.bucket_count();
+        let (buckets_start, chains_start) = (self.buckets_start(), self.chains_start());
         // Symbol 0 is no symbol.
         let unless_none = |index: usize| (index != 0).then_some(index);
         std::iter::successors(unless_none(self.word(buckets_start + bucket)), move |&index| match self.style {
@@ -63,6 +63,18 @@ impl HashTable {
             Style::Gnu => (self.word(chains_start + index - self.word(1)) & 1 == 0).then_some(index + 1),
             Style::SystemV => unless_none(self.word(chains_start + index)),
         })
+    }
+
+    fn buckets_start(self) -> usize {
+        match self.style {
+            // After the header of four words comes a Bloom filter, whose entries have two words each.
+            Style::Gnu => 4 + 2 * self.word(2),
+            Style::SystemV => 2,
+        }
+    }
+
+    fn chains_start(self) -> usize {
+        self.buckets_start() + self.bucket_count()
     }
 
     fn word(self, index: usize) -> usize {

@@ -15,7 +15,7 @@ use rustix_futex_sync::Mutex;
 
 use super::{Transfer, memory, own_file_name};
 use crate::c_library::own_threads;
-use crate::job::{JOB, Job};
+use crate::job::{JOB, Job, dormancy};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 
@@ -54,7 +54,11 @@ pub(super) fn clear(descriptor: c_int) {
 #[inline]
 pub(crate) fn is_suspect(descriptor: c_int) -> bool {
     let (word, bit) = flag(descriptor);
-    word.load(Relaxed) & bit != 0 && Mode::get() == Mode::Far
+    if word.load(Relaxed) & bit == 0 {
+        return false;
+    }
+    dormancy::await_start();
+    Mode::get() == Mode::Far
 }
 
 fn has_own_threads() -> bool {
