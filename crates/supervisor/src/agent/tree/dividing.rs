@@ -63,9 +63,9 @@ impl Tree {
             || self.programs.values().any(|it| it.first_members.is_none() && it.slot.share_bytes.load(SeqCst) == 0)
     }
 
-    /// Whether a step has begun so lately that it may not have been measured.
+    /// Whether a step has begun so lately that it may still be growing.
     pub(super) fn has_new_steps(&self) -> bool {
-        self.last_step_began.is_some_and(|began| began.elapsed() < BUSY_TIME)
+        self.new_steps.has_any_begun_within(BUSY_TIME)
     }
 
     /// Sets the shares, and says whether the children that wait to start may do so.
@@ -99,6 +99,9 @@ impl Tree {
         let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
         let (mut local_bytes, mut far, mut claims) =
             (others_bytes.min(self.locals.further_bytes()), Vec::new(), Vec::new());
+        let new_bytes = self.new_steps.bytes(&self.locals);
+        others_bytes += new_bytes;
+        local_bytes += new_bytes;
         // What the small children are not charged, as the others have it too.
         let mut common_bytes = 0;
         for Program { slot, activity, first_members, .. } in self.programs.values_mut() {

@@ -45,6 +45,8 @@ pub struct Locals {
     reruns: Mutex<Vec<Mark>>,
     /// The processes whose programs have called the agent, the newest last. They count even once their parents have gone.
     programs: Mutex<Vec<u32>>,
+    /// Those that [`bytes`](Self::bytes) includes.
+    counted: Mutex<BTreeSet<u32>>,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     checkpoint: Checkpoint,
@@ -63,6 +65,7 @@ impl Locals {
             seceded: Mutex::new(seceded.collect()),
             reruns,
             programs: Mutex::default(),
+            counted: Mutex::default(),
             bytes,
             further_bytes,
             checkpoint,
@@ -108,6 +111,12 @@ impl Locals {
         let mut programs = programs();
         programs.retain(|pid| !gone.contains(pid));
         programs.clone()
+    }
+
+    /// Whether a program that has called the agent is still the job's, and is not in [`bytes`](Self::bytes).
+    pub(super) fn has_yet_to_count(&self, pid: u32) -> bool {
+        self.programs.lock().unwrap_or_else(PoisonError::into_inner).contains(&pid)
+            && !self.counted.lock().unwrap_or_else(PoisonError::into_inner).contains(&pid)
     }
 
     /// What they had at the last look.
@@ -252,8 +261,11 @@ impl Locals {
                 std::thread::sleep(pause);
                 let (start, programs) = (Instant::now(), self.living_programs());
                 job_state.newest_program.store(programs.last().copied().unwrap_or(0), Relaxed);
-                let pids =
-                    if job_state.has_spawned() { self.find(BTreeSet::from_iter(programs), false) } else { Vec::new() };
+                let pids = if job_state.has_spawned() {
+                    self.find(BTreeSet::from_iter(programs.clone()), false)
+                } else {
+                    Vec::new()
+                };
                 let size = |pid| {
                     let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
@@ -261,9 +273,13 @@ impl Locals {
                 let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
                 let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
                 // Until its `exec`, a new child seems to have its parent's memory.
-                let lasting = || before.iter().filter_map(|(pid, &[old, _])| Some((pid, now.get(pid)?[0].min(old))));
+                let lasting_bytes = |pid, old: u64, new: u64| if programs.contains(pid) { new } else { new.min(old) };
+                let lasting = || {
+                    before.iter().filter_map(|(pid, &[old, _])| Some((pid, lasting_bytes(pid, old, now.get(pid)?[0]))))
+                };
                 // What a forked child reads of its parent's heap is in shared memory.
                 self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
+                *self.counted.lock().unwrap_or_else(PoisonError::into_inner) = lasting().map(|(&pid, _)| pid).collect();
                 self.further_bytes.store(self.bytes().saturating_sub(lent_bytes), Relaxed);
                 for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
                     let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();

@@ -7,6 +7,7 @@ mod census;
 mod dividing;
 mod ending;
 mod locals;
+mod new_steps;
 mod proxy;
 mod quota;
 
@@ -35,6 +36,7 @@ use census::Census;
 use dividing::RoomWait;
 use ending::Ender;
 pub use locals::Locals;
+use new_steps::NewSteps;
 use proxy::Proxy;
 
 /// How often the budget is divided while there are several processes, and how often a lone one is looked at.
@@ -96,7 +98,7 @@ pub struct Tree {
     port: Option<TcpListener>,
     callers: Vec<UnixStream>,
     joiners: Vec<Joiner>,
-    last_step_began: Option<Instant>,
+    new_steps: NewSteps,
     /// By process slot.
     programs: BTreeMap<usize, Program>,
     heaps: u32,
@@ -142,7 +144,7 @@ impl Tree {
             port,
             callers,
             joiners: Vec::new(),
-            last_step_began: None,
+            new_steps: NewSteps::default(),
             programs,
             heaps,
             room_wait: None,
@@ -333,7 +335,7 @@ impl Tree {
         // If this fails, the process is about to end.
         let _ = farside_launch::send_welcome(link, &door.invitation, self.port.as_ref(), &self.job_state_file);
         self.locals.add_program(pid);
-        self.last_step_began = Some(Instant::now());
+        self.new_steps.add(pid);
     }
 
     fn sync_for(&mut self, pid: u32, link: Link, wish: Wish) {
@@ -378,6 +380,7 @@ impl Tree {
         self.checkpoint.write(Key::ProcessSlot(index), &(pid, heap), &[process.as_fd(), link.as_fd()]);
         self.audience.add_process(pid, Arc::clone(&process));
         self.locals.add_program(pid);
+        self.new_steps.remove(pid);
         let (link, first_members, activity) =
             (Arc::new(link), Some((settings.members, settings.whole)), (0, Instant::now()));
         self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });
