@@ -49,4 +49,48 @@ A start cannot be undone half way, so [64 placeholders](bugs/child-without-room-
 
 ## Cost
 
-See below.
+The aim was 2 ms more than a stock step. **It has not been shown, and is probably missed.** All figures are from four cores of a machine with a load of 85 to 150, so only their ratios mean much.
+They are for `/bin/true` in a loop of bash's, which is the job's first process.
+
+| | Stock | Local children | Before | Now |
+|---|---|---|---|---|
+| The fastest 1% of 600 steps | 0.8 to 1.2 ms | 3.1 to 3.3 ms | 15.5 ms | 5.6 ms |
+| The median | 3.9 to 4.2 ms | 7.1 to 7.3 ms | 26.6 ms | 10.7 ms |
+| Process ids | 1 | 1 | 92 | 1 |
+
+A trace of 200 steps shows where the time goes. It took each gap between two system calls at its fastest fifth, and the tracing itself about doubles them.
+
+| Part | Time | Local children pay it too |
+|---|---|---|
+| The fork of a parent that has 28 threads and 160 mappings | 1.7 ms | Yes |
+| The child's way to its `exec` | 1.1 ms | Mostly |
+| The `exec`, which takes those mappings down | 1.4 ms | Yes |
+| Loading the libraries, with 8,000 relocations in ours | 1.6 ms | About two thirds |
+| Looking up and redirecting symbols | 0.7 ms | No |
+| Calling the agent | 0.3 ms | No |
+| The rest of our constructor | 1.5 ms | No |
+
+These cuts were made on the way. The machine was too busy to time each, so the figures are counts, or shares of a profile.
+
+| Cut | Saves a step |
+|---|---|
+| `yaxpeax-x86` in place of `iced-x86`, which built its tables at run time to decode three instructions | 512 KiB of heap. With the next row, 0.9 of the 1.5 ms that the profile had in our code |
+| No `dlsym` for a name that only glibc defines; each library's tables are found once | See above |
+| Our threads have stacks that glibc does not know, so a forked child does not take them over | 27 page faults of 411 |
+| The local heap's locks are read after a fork, not tried; early buffers are used again | About 25 page faults |
+| The gatekeeper tells a program without a runtime by its size, not by its list of mappings | Most of a 0.36 ms wait. This came after the first table |
+
+Half of what is left is the fork of a first process that has a whole runtime. Two cures remain untried: to let the first process be dormant too, and to preload a small library that loads the runtime only for a start.
+Keeping our threads' stacks out of a fork was rejected: `parking_lot` links them into a table that a worker goes on using.
+
+## The budget
+
+Sixteen steps of 7 MiB each were started at once beside a process that filled a budget of 256 MiB. Their sum was sampled every 20 ms.
+
+| Steps are measured | Peak | Time over the budget |
+|---|---|---|
+| By themselves, as before | 252 to 272 MiB | Up to 0.08 s |
+| With the other local processes, every 0.1 s | 275 to 283 MiB | 0.16 to 0.19 s |
+| [Every 5 ms](../crates/supervisor/src/agent/tree/new_steps.rs) until those count them, as now | 272 to 287 MiB | 0.06 to 0.10 s |
+
+Three more runs, two of the old code and one of the new, showed over 430 MiB, for up to 0.17 s. Those samples probably counted the child of a `vfork` as well as its parent.
