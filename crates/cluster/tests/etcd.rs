@@ -72,6 +72,19 @@ fn a_job_that_starts_as_etcd_returns_waits_for_the_lenders_to_register_again() {
 }
 
 #[test]
+fn a_job_is_of_an_earlier_boot_only_under_this_machines_name_and_address() {
+    use farside_cluster::host;
+    use farside_cluster::liveness_probe::is_of_an_earlier_boot;
+
+    let (agent_address, process_space) = ("127.0.0.1:1".parse().ok(), Some("boot-earlier pid:[1]".to_owned()));
+    let old = JobRecord { host: host::name(), agent_address, process_space, ..job(1) };
+    assert!(is_of_an_earlier_boot(&old));
+    assert!(!is_of_an_earlier_boot(&JobRecord { process_space: host::process_space(), ..old.clone() }));
+    assert!(!is_of_an_earlier_boot(&JobRecord { host: "another".to_owned(), ..old.clone() }));
+    assert!(!is_of_an_earlier_boot(&JobRecord { agent_address: None, ..old }));
+}
+
+#[test]
 fn watchers_see_lenders_join_drain_and_restart() {
     let folder = tempfile::tempdir().unwrap();
     let etcd = LocalEtcd::start(folder.path()).unwrap();

@@ -226,7 +226,9 @@ impl Directory {
 
     /// Leaves a lender's last word to the reruns of the jobs whose witness it was. `None` only says that it has ended.
     pub fn note_farewell(&self, lender: LenderId, farewell: Option<&Farewell>) -> Result<(), Error> {
-        self.put(&records::farewell_key(lender), &records::encode(&farewell), Some(records::FAREWELL_TIME))
+        // A lender may crash again and again. The others write back what a silent job's rerun still needs.
+        let time = if farewell.is_some() { records::FAREWELL_TIME } else { Duration::from_hours(24) };
+        self.put(&records::farewell_key(lender), &records::encode(&farewell), Some(time))
     }
 
     /// What has been [noted](Self::note_farewell) for a witness, if anything.

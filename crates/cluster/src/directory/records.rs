@@ -11,7 +11,7 @@
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it is dormant |
 //! | `jobs/dormant/ID` | [`Dormant`]: a job that has no lease, holds nothing and does not answer, for its rerun | until its exit, or 30 days |
-//! | `jobs/farewell/ID` | the [`Farewell`](farside_lender::reruns::Farewell) of a lender that has left in good order, or `null` for one that had crashed before it there | 90 days |
+//! | `jobs/farewell/ID` | the [`Farewell`](farside_lender::reruns::Farewell) of a lender that has left in good order, or `null` for one that has crashed | 90 days; `null` a day, or while a silent job names it |
 //! | `jobs/exited/ID` | [`MARK`] | an hour |
 //! | `jobs/cancel/FIRST-ID` | [`Cancellation`] | an hour |
 //! | `jobs/budget/ID/TURN-ORDER` | [`BudgetOrder`], under a key that sorts after those of the job's earlier orders | an hour |

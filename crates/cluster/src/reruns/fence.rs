@@ -102,7 +102,7 @@ impl Fence {
         }
     }
 
-    /// One of the witnesses has left in good order. Without a `farewell` it had crashed, and its successor has.
+    /// One of the witnesses has left in good order. Without a `farewell` it has crashed, and a successor has said so.
     pub fn hear_farewell(&mut self, witness: &Witness, farewell: Option<&Farewell>, now: Instant) {
         let is_of_this_job = |&&(job, _): &&(JobId, Claim)| job == self.job.id;
         let claim = farewell.into_iter().flatten().find(is_of_this_job).map(|&(_, claim)| claim);

@@ -10,6 +10,7 @@ pub mod permit;
 pub mod witnesses;
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::TcpStream;
 use std::time::Instant;
 
@@ -78,7 +79,9 @@ impl Plea {
 /// Does for the jobs that have pleaded with this `lender` what each would do itself, if it reached etcd. After a failure they plead again.
 pub fn relay_pleas(lender: &Lender, directory: &Directory) -> Result<(), Error> {
     let pleas = lender.with_book(|book| book.take_pleas());
-    for plea in pleas.iter().filter_map(|text| serde_json::from_str::<Plea>(text).ok()) {
+    let pleas = pleas.iter().filter_map(|text| serde_json::from_str::<Plea>(text).ok());
+    // A job in the queue has no entry but the one under its lease.
+    for plea in pleas.filter(|plea| !plea.record.is_waiting) {
         // The entry comes first: a rerun whose order is not found below will read this one, or a later.
         directory.list_again(&plea.record)?;
         let asked_at = Instant::now();
@@ -88,18 +91,34 @@ pub fn relay_pleas(lender: &Lender, directory: &Directory) -> Result<(), Error> 
     Ok(())
 }
 
+/// For a lender that is about to register: notes the end of any that has crashed at its address, as the roster is about to forget that one.
+pub fn succeed(member: &Member, directory: &Directory) -> Result<(), Error> {
+    for predecessor in directory.roster()?.into_iter().map(|it| it.member) {
+        let is_another = predecessor.address == member.address && predecessor.id != member.id;
+        if is_another && directory.farewell(&Witness::from(&predecessor))?.is_none() {
+            directory.note_farewell(predecessor.id, None)?;
+        }
+    }
+    Ok(())
+}
+
 /// A lender's last act as a witness. It also speaks for any that has crashed on its host, since no lender may be left there to do so.
 pub fn say_farewell(lender: &Lender, member: &Member, directory: &Directory) -> Result<(), Error> {
     directory.note_farewell(member.id, Some(&lender.with_book(|book| book.retire())))?;
     let own = Witness::from(member);
     let named = jobs::all(jobs::with_dormant(directory)?).into_iter().flat_map(|job| job.witnesses);
-    let neighbours = BTreeMap::from_iter(named.filter(|it| it.is_near(&own)).filter_map(|it| Some((it.lender?, it))));
+    let known = named.chain(directory.roster()?.into_iter().map(|it| Witness::from(&it.member)));
+    let neighbours = BTreeMap::from_iter(known.filter(|it| it.is_near(&own)).filter_map(|it| Some((it.lender?, it))));
     for (id, neighbour) in neighbours {
         // Nothing cuts a host off from itself, and a lender that is only paused still takes calls.
-        let has_ended = || {
-            neighbour.address == own.address || TcpStream::connect_timeout(&neighbour.address, QUERY_TIMEOUT).is_err()
+        let has_ended = || match TcpStream::connect_timeout(&neighbour.address, QUERY_TIMEOUT) {
+            _ if neighbour.address == own.address => Ok(true),
+            Ok(_) => Ok(false),
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(true),
+            // A container may be unable to call its neighbour's published port.
+            Err(_) => directory.members().map(|members| members.iter().all(|it| it.id != id)),
         };
-        if directory.farewell(&neighbour)?.is_none() && has_ended() {
+        if directory.farewell(&neighbour)?.is_none() && has_ended()? {
             directory.note_farewell(id, None)?;
         }
     }

@@ -184,6 +184,8 @@ fn tell(story: fn(u64), seeds: Range<u64>) {
 #[test]
 fn no_faults_let_a_job_run_beside_its_rerun_or_hold_either_up_once_they_have_healed() {
     tell(any_faults_and_their_end, QUICK_SEEDS);
+    // A witness crashes and its successor leaves, both before the entry that names it is written.
+    tell(any_faults_and_their_end, 56_537..56_538);
 }
 
 #[test]

@@ -239,8 +239,9 @@ impl World {
         let Host { member, lender, .. } = &mut self.hosts[host];
         let notes = &mut self.etcd.notes;
         notes.farewells.insert(member.id, lender.take().map(|mut lender| lender.book.retire()));
-        let named = notes.entry.iter().flat_map(|entry| &entry.witnesses);
-        for predecessor in named.filter(|it| it.is_near(&Witness::from(&*member))).filter_map(|it| it.lender) {
+        let named = notes.entry.iter().flat_map(|entry| entry.witnesses.clone());
+        let known = named.chain(self.etcd.roster.values().map(|(member, _)| Witness::from(member)));
+        for predecessor in known.filter(|it| it.is_near(&Witness::from(&*member))).filter_map(|it| it.lender) {
             notes.farewells.entry(predecessor).or_default();
         }
         self.etcd.roster.remove(&member.address);
@@ -376,7 +377,10 @@ impl World {
         }
         let Host { member, lender: Some(lender), .. } = &mut self.hosts[host] else { return };
         let notes = &mut self.etcd.notes;
-        self.etcd.roster.insert(member.address, (member.clone(), self.now + LEASE_TIME));
+        let before = self.etcd.roster.insert(member.address, (member.clone(), self.now + LEASE_TIME));
+        if let Some((predecessor, _)) = before.filter(|(before, _)| before.id != member.id) {
+            notes.farewells.entry(predecessor.id).or_default();
+        }
         notes.add(&lender.kept);
         lender.kept.add(notes);
         if let Some(generation) = lender.pleaded_generation.take() {

@@ -359,12 +359,38 @@ fn a_dead_jobs_rerun_starts_although_all_its_witnesses_have_left_since() {
     script(&cluster, &NIGHTLY).finish().success();
 }
 
+/// The job is the child of its container's first process, so it says goodbye to the lenders whatever it leaves.
+#[test]
+fn lenders_do_not_announce_the_exit_of_a_job_that_holds_its_lease_although_its_port_is_hidden() {
+    const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+    if farside_e2e::command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return farside_e2e::skip("this machine forbids `unshare --pid`");
+    }
+    let cluster = Cluster::start(2, "128MiB");
+    let launcher = "farside run --local-memory=64MiB --reserve=8MiB bash -c 'sleep 900 & echo ready; read _; exit'; echo ended; sleep 900";
+    let mut container = cluster.command("unshare").args(CONTAINER).args(["bash", "-c", launcher]).start();
+    container.wait_for_output("ready");
+    let directory = cluster.directory();
+    let job = directory.jobs().unwrap().leased.remove(0);
+    // The lenders keep an entry that outranks the agent's own, and call a port that refuses.
+    let hidden = JobRecord { agent_address: Some((cluster.address(0).ip(), 1).into()), generation: 1 << 32, ..job };
+    directory.list_again(&hidden).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    container.send_line("");
+    container.wait_for_output("ended");
+    std::thread::sleep(Duration::from_secs(8));
+    assert!(!directory.has_exited(hidden.id).unwrap());
+}
+
 #[test]
 fn a_dead_job_that_no_lender_knows_leaves_its_owners_quota() {
     let mut cluster = Cluster::start(2, "128MiB");
     cluster.farside(&["quota", "alice", "48MiB"]).success();
     let options = [NIGHTLY[0], "--owner=alice", "--reserve=32MiB", ONLY_ONE_AGENT];
     let old = script(&cluster, &options);
+    // As if it ran a static step.
+    let job = cluster.directory().jobs().unwrap().leased.remove(0);
+    cluster.directory().list_again(&JobRecord { has_unseen_processes: true, generation: 1 << 32, ..job }).unwrap();
     (0..2).for_each(|lender| cluster.kill(lender));
     signal(cluster.agents()[0], Signal::KILL);
     drop(old);
@@ -384,6 +410,22 @@ fn a_rerun_that_waits_for_a_suspended_job_lets_the_queue_pass() {
     resume();
     other.success();
     rerun.finish().success();
+}
+
+/// Once the notice of its exit has run out, a rerun would wait for etcd to list any job that is connected.
+#[test]
+fn a_forgotten_job_that_sleeps_on_holds_up_no_rerun() {
+    let cluster = Cluster::start(2, "128MiB");
+    let old = Ledger::filled(&cluster, &[]);
+    let (id, resume) = (cluster.status().jobs.remove(0).id, suspend(&cluster, &old.process));
+    cluster.farside(&["cancel", "--forget", &id]).success();
+    wait_until("its memory", || cluster.status().used_bytes() == 0);
+    let mut etcdctl = farside_e2e::command("etcdctl");
+    etcdctl.env("ETCDCTL_API", "3").arg(format!("--endpoints={}", cluster.etcd.address()));
+    assert_eq!(etcdctl.args(["del", "--prefix", "/farside/1/jobs/exited/"]).success().trim(), "1");
+    let rerun = cluster.run(&NIGHTLY, "echo").arg("ready").start();
+    rerun.wait_for_output("ready");
+    resume();
 }
 
 #[test]

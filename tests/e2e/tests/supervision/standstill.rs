@@ -198,6 +198,24 @@ fn only_a_job_that_waits_for_far_memory_ends_at_its_timeout_while_it_stands_stil
     idle.run(&["check"]);
 }
 
+/// Only an explicit timeout bounds the wait for a second host, and the default bounds a standstill.
+#[test]
+#[ignore = "it takes three minutes"]
+fn a_wait_for_a_second_host_does_not_count_towards_a_standstills_timeout() {
+    let cluster = Cluster::proxied(2, "384MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job = Ledger::filled(&cluster, &[&through_proxy]);
+    cluster.partition(0);
+    job.begin("write");
+    std::thread::sleep(Duration::from_secs(125));
+    set_cut(&cluster, &etcd, true);
+    job.process.wait_for_output("stands still");
+    std::thread::sleep(Duration::from_secs(5));
+    set_cut(&cluster, &etcd, false);
+    job.process.wait_for_output("has not been replaced");
+    assert!(job.process.is_running(), "{}", job.process.stderr());
+}
+
 /// Signals from inside a container do not reach its first process.
 #[test]
 fn a_containers_first_process_stands_still_and_is_killed_there_if_it_was_replaced() {

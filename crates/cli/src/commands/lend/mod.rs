@@ -234,7 +234,11 @@ pub fn run(options: &Options) -> Result<()> {
     if member.address != lender.address() {
         await_address(&member, &secret);
     }
-    let registration = await_directory(|| directory.register_lender(&record));
+    let registration = await_directory(|| {
+        // It only spares a rerun a wait, and the next call fails too if etcd is down.
+        let _ = farside_cluster::reruns::succeed(&member, &directory);
+        directory.register_lender(&record)
+    });
     let signals = Signals::new(STOP_SIGNALS)?;
     is_starting.store(false, Ordering::SeqCst);
     if options.metrics.is_some() {
