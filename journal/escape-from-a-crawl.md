@@ -67,7 +67,7 @@ Each was found by the first runs of real programs, and by no simulated nest.
 | Trials of the whole job, all tuned against all paged | Failed in the study: of 15 programs it helped 6, cost 5 a tenth or more, and doubled one |
 | Keep the trials, and drop their excuses | Not built: the excuses were what kept [forty jobs](fleet-on-one-machine.md#with-the-governor) on their plans |
 | Judge a crawl by the time in misses | Not built: on crowded lenders a healthy plan looks the same, and its recorded cost then makes any rival look cheap |
-| Leave general code now and then, to see whether it is still needed | Not built: a tax of 6% and a recall each time. It is left if it fetches nothing, crawls itself, or costs more than a known way |
+| Leave general code now and then, to see whether it is still needed | Not built then, but [later](every-verdict-expires.md): a tax of 6% and a recall each time. It is left if it fetches nothing, crawls itself, or costs more than a known way |
 | Have `farside tune` time alternatives on a private cluster | Not built: at a tenth of the size, the budget is less than the runtime's own memory |
 | Keep the choices in the tuned file | Not built: a nightly job would rewrite its own executable, and the statistics have the figures already |
 

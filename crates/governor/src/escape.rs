@@ -12,11 +12,15 @@
 //! For example, a stream that meets random addresses waits in each iteration. After a tenth of a second its nest moves to the
 //! general version. Had that cost more than the stream, the nest would have left it after losing a fifth of a second.
 //!
+//! **Every verdict expires,** as it may rest on one bad moment. A nest that has spent 32 times the price away from its
+//! plan tries that again, whatever was recorded. The price is at most about twice what the nest has lost, so a false verdict
+//! lasts some 64 times as long as its cause, and a true one costs about 3%. No single report moves a nest.
+//!
 //! A nest may also [begin on page faults](Escape::page_tables_first), and keep its plan for the case that those take too long.
 //!
 //! A job that repeats can [learn](Escape::learn) from its last run. That is how a nest leaves a way which is slow without crawling.
 //!
-//! See journal/escape-from-a-crawl.md.
+//! See journal/escape-from-a-crawl.md and journal/every-verdict-expires.md.
 
 use std::time::Duration;
 
@@ -28,6 +32,8 @@ use crate::paging::fetch::FIRST_RUN_PAGES;
 const FIRST_PRICE: Duration = Duration::from_millis(100);
 /// One report may include other code's waits, so it takes at least this many to move a nest.
 const REPORTS_PER_MOVE: u32 = 4;
+/// A verdict against a way lasts for this many times the price, of the nest's own time.
+const TERM_PRICES: f64 = 32.0;
 /// No wait counts for more than this towards a crawl: a slow round trip for a page.
 pub(crate) const ROUND_TRIP: Duration = Duration::from_micros(100);
 /// A page fault may bring a run of pages, and write another back.
@@ -40,7 +46,7 @@ const GENERAL_FACTOR: f64 = 2.0;
 /// A way that has lost may have been unlucky, or the program may have changed its behaviour. So hope still counts, by this share.
 const RENEWED_HOPE: f64 = 1.0 / 16.0;
 /// A nest that has run before may lose this share of that time in a way that it begins in.
-const LEARNING_SHARE: f64 = RENEWED_HOPE / 2.0;
+const LEARNING_SHARE: f64 = 1.0 / TERM_PRICES;
 /// What checking each address adds to a nest's own work. See journal/page-faults-first.md.
 const CHECKS_SHARE: f64 = 1.0 / 3.0;
 
@@ -141,8 +147,21 @@ struct Account {
     total: Spent,
     /// In seconds.
     debt: f64,
+    /// The largest part of that which one report has added.
+    largest_saving: f64,
     /// What the present way has spent while that built up.
     while_in_debt: Spent,
+}
+
+impl Account {
+    fn clear_debt(&mut self) {
+        (self.debt, self.largest_saving, self.while_in_debt) = (0.0, 0.0, Spent::default());
+    }
+
+    /// Whether the nest is to move to this way. Half of the price must be owed even without the worst report.
+    fn is_due(&self, price: f64) -> bool {
+        self.is_offered && self.debt >= price && self.debt - self.largest_saving >= price / 2.0
+    }
 }
 
 /// The policy of one nest, for all its threads.
@@ -151,6 +170,14 @@ pub struct Escape {
     accounts: [Account; 3],
     /// In seconds.
     price: f64,
+    /// The price before the first move.
+    first_price: f64,
+    /// What the nest has spent since its last move.
+    since_move: Spent,
+    /// It has left its plan because of what that cost, in this run or an earlier one.
+    has_left_plan: bool,
+    /// How long it has been away from [the way that it will try again](Self::way_to_retry).
+    away_seconds: f64,
     reported_at: Duration,
     /// How many more faults are taken to be filling local memory, and so say nothing of those to come.
     filling_faults: u32,
@@ -166,6 +193,10 @@ impl Escape {
             way: offered[0],
             accounts,
             price: FIRST_PRICE.as_secs_f64(),
+            first_price: FIRST_PRICE.as_secs_f64(),
+            since_move: Spent::default(),
+            has_left_plan: false,
+            away_seconds: 0.0,
             reported_at: Duration::ZERO,
             filling_faults: 0,
             pages_tables: false,
@@ -189,13 +220,25 @@ impl Escape {
         let stake = LEARNING_SHARE * earlier[cheapest as usize].wall_seconds;
         let is_untried = |&way: &Way| self.accounts[way as usize].is_offered && earlier[way as usize].cost().is_none();
         let untried = [Way::Paged, Way::Planned].into_iter().find(is_untried);
+        let planned = self.accounts[Way::Planned as usize].stay;
+        self.has_left_plan = self.way == Way::Planned || planned.cost().is_some();
         self.way = untried.filter(|_| stake > self.price / 4.0).unwrap_or(cheapest);
         self.price = self.price.max(stake);
+        self.first_price = self.price;
+        // A brief stay on the plan may have been a bad moment, so it keeps the nest away for less than a whole term.
+        let evidence_seconds = planned.wall_seconds.clamp(FIRST_PRICE.as_secs_f64(), self.price);
+        self.away_seconds = TERM_PRICES * (self.price - evidence_seconds);
     }
 
-    /// What each way has cost in this run, or else in an earlier one.
+    /// What each way has cost in this run.
     pub fn record(&self) -> [Spent; 3] {
-        self.accounts.map(|account| if account.total.iterations > 0 { account.total } else { account.stay })
+        self.accounts.map(|account| account.total)
+    }
+
+    /// The budget has changed, so what the nest has lost so far says little of what is to come.
+    pub fn start_afresh(&mut self) {
+        self.price = self.first_price;
+        self.accounts.iter_mut().for_each(Account::clear_debt);
     }
 
     /// How the nest is to run.
@@ -206,11 +249,27 @@ impl Escape {
     /// Moves the nest, if it can run in that way.
     pub fn move_to(&mut self, way: Way) {
         if self.accounts[way as usize].is_offered && way != self.way {
-            self.accounts[self.way as usize].stay = self.accounts[way as usize].while_in_debt;
-            for account in &mut self.accounts {
-                (account.debt, account.while_in_debt) = (0.0, Spent::default());
-            }
-            self.way = way;
+            self.change_way(way, self.accounts[way as usize].while_in_debt);
+        }
+    }
+
+    /// Moves the nest. The way that it leaves will be judged by `stay`.
+    fn change_way(&mut self, way: Way, stay: Spent) {
+        if self.way == Way::Planned || self.way_to_retry() == Some(way) {
+            self.away_seconds = 0.0;
+        }
+        self.accounts[self.way as usize].stay = stay;
+        self.accounts.iter_mut().for_each(Account::clear_debt);
+        (self.way, self.since_move) = (way, Spent::default());
+    }
+
+    /// The way against which a verdict stands: the plan, or page faults if the nest was meant to run on those.
+    fn way_to_retry(&self) -> Option<Way> {
+        match self.way {
+            Way::Planned => self.pages_tables.then_some(Way::Paged),
+            _ if self.has_left_plan => Some(Way::Planned),
+            Way::General => Some(Way::Paged),
+            Way::Paged => None,
         }
     }
 
@@ -224,6 +283,14 @@ impl Escape {
 
         let spent = Spent { seconds, wall_seconds: share * seconds, iterations: report.iterations.into() };
         self.accounts[self.way as usize].total.add(spent);
+        self.since_move.add(spent);
+
+        if let Some(way) = self.way_to_retry() {
+            self.away_seconds += spent.wall_seconds;
+            if self.away_seconds >= TERM_PRICES * self.price {
+                return self.change_way(way, self.since_move);
+            }
+        }
 
         if self.way == Way::Paged && self.filling_faults > 0 {
             self.filling_faults = self.filling_faults.saturating_sub(report.faults);
@@ -235,8 +302,8 @@ impl Escape {
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
-                // General code never crawls, so nothing else would show that the plan's trouble has passed. The milder that was, the
-                // sooner the plan is tried again.
+                // General code never crawls, so it cannot show that the plan's trouble has passed. If that was mild, the plan is
+                // tried again before the verdict expires.
                 Some(cost) if (present, way) == (Way::General, Way::Planned) => {
                     let planned_seconds = cost * f64::from(report.iterations);
                     let hope = seconds * (seconds / planned_seconds).min(RENEWED_HOPE);
@@ -246,27 +313,23 @@ impl Escape {
                 None if (present, way) == (Way::Paged, Way::Planned) => paging,
                 None => crawl,
             };
-            // A buffer's work comes in lumps, so it alone may move a nest at once.
-            let mut saving = (share * saving).min(self.price / f64::from(REPORTS_PER_MOVE));
-            if (present, way) == (Way::Planned, Way::Paged)
-                && account.stay.cost().is_none()
-                && report.all_iterations == report.iterations
-            {
-                saving = saving.max(share * Self::labour_seconds(report));
+            let mut counted = (share * saving).min(self.price / f64::from(REPORTS_PER_MOVE));
+            // A buffer's work comes in lumps, so it counts in full, or the reports between two lumps would outweigh it.
+            if (present, way) == (Way::Planned, Way::Paged) && report.all_iterations == report.iterations {
+                let labour = Self::labour_seconds(report);
+                counted = counted.max(share * if account.stay.cost().is_some() { labour.min(saving) } else { labour });
             }
-            account.debt = (account.debt + saving).max(0.0);
+            account.debt += counted;
+            account.largest_saving = account.largest_saving.max(counted);
             account.while_in_debt.add(spent);
-            if account.debt == 0.0 {
-                account.while_in_debt = Spent::default();
+            if account.debt <= 0.0 {
+                account.clear_debt();
             }
         }
 
-        let is_due = |&way: &Way| {
-            let account = &self.accounts[way as usize];
-            account.is_offered && account.debt >= self.price
-        };
-        if let Some(way) = Way::ALL.into_iter().find(is_due) {
+        if let Some(way) = Way::ALL.into_iter().find(|&way| self.accounts[way as usize].is_due(self.price)) {
             self.price *= 2.0;
+            self.has_left_plan |= present == Way::Planned;
             self.move_to(way);
         }
     }
@@ -427,7 +490,8 @@ mod tests {
 
     #[test]
     fn a_crawl_ends_in_the_general_version() {
-        assert!(run(&mut Escape::new(&Way::ALL), 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+        // The first verdict lasts for 6.4 s.
+        assert!(run(&mut Escape::new(&Way::ALL), 6, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
     }
 
     #[test]
@@ -467,7 +531,7 @@ mod tests {
         let mut escape = Escape::new(&Way::ALL);
         run(&mut escape, 100, [HEALTHY, GENERAL, CRAWLING]);
         let began = escape.price;
-        assert!(run(&mut escape, 10, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+        assert!(run(&mut escape, 6, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
         assert_eq!(escape.price, 2.0 * began, "it has moved more than once");
     }
 
@@ -510,7 +574,11 @@ mod tests {
             let mut escape = Escape::new(&Way::ALL);
             escape.learn(record);
             let shares = run(&mut escape, 20, behaviours);
-            record = escape.record();
+            for (kept, measured) in record.iter_mut().zip(escape.record()) {
+                if measured.iterations > 0 {
+                    *kept = measured;
+                }
+            }
             shares[0]
         })
     }

@@ -235,11 +235,18 @@ pub struct LoopStats {
     /// `planned`, `general` or `paged`.
     pub way: String,
     /// Running and waiting for far memory, summed over threads.
+    #[serde(deserialize_with = "seconds_or_null")]
     pub seconds: f64,
-    /// The same by the clock.
+    /// The same by the clock, in the process where that was longest.
+    #[serde(deserialize_with = "seconds_or_null")]
     pub wall_seconds: f64,
     /// The iterations in that time.
     pub iterations: u64,
+}
+
+/// JSON has no infinity, so a time that has overflowed was written as `null`.
+fn seconds_or_null<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or(f64::INFINITY))
 }
 
 /// The job's traffic with one lender.

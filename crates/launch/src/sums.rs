@@ -1,6 +1,8 @@
-//! Adding up the figures of a job's processes.
+//! Adding up the figures of a job's processes, and the loops' costs from its earlier runs.
 
-use crate::{Overhead, Stats};
+use std::collections::BTreeSet;
+
+use crate::{LoopStats, Overhead, Stats};
 
 macro_rules! add_fields {
     ($to:expr, $from:expr, $($field:ident),*) => {{ $($to.$field += $from.$field;)* }};
@@ -45,9 +47,40 @@ impl Stats {
             &mut self.loops,
             &other.loops,
             |it| (it.site.clone(), it.way.clone()),
-            |to, from| add_fields!(to, from, seconds, wall_seconds, iterations),
+            |to, from| {
+                add_fields!(to, from, seconds, iterations);
+                // In the next run, each process stakes a share of this.
+                keep_highest!(to, from, wall_seconds);
+            },
         );
         self.lines.sort_by(|one, other| other.overhead.seconds().total_cmp(&one.overhead.seconds()));
+    }
+
+    /// Adds what loops have cost in earlier runs, in the ways that this one has not measured. Call it once, on the whole job's sum.
+    ///
+    /// The record of a plan that was shunned loses half its weight, so that the plan is tried again after some runs. A loop that
+    /// a complete run did not have is forgotten, as the program may have changed.
+    pub fn carry_loops(&mut self, earlier: &[LoopStats]) {
+        let measured: BTreeSet<_> = self.loops.iter().map(|one| (one.site.clone(), one.way.clone())).collect();
+        let sites: BTreeSet<_> = measured.iter().map(|(site, _)| site).collect();
+        for one in earlier.iter().filter(|one| !measured.contains(&(one.site.clone(), one.way.clone()))) {
+            let has_run = sites.contains(&one.site);
+            if has_run && one.way == "planned" {
+                self.loops.extend(one.halved());
+            } else if has_run || self.cut_short || sites.is_empty() {
+                self.loops.push(one.clone());
+            }
+        }
+    }
+}
+
+impl LoopStats {
+    /// The same cost, over half as many iterations, if there are any.
+    fn halved(&self) -> Option<Self> {
+        let iterations = self.iterations / 2;
+        let share = iterations as f64 / self.iterations as f64;
+        let (seconds, wall_seconds) = (share * self.seconds, share * self.wall_seconds);
+        (iterations > 0).then(|| Self { seconds, wall_seconds, iterations, ..self.clone() })
     }
 }
 
@@ -64,5 +97,37 @@ fn merge<T: Clone, K: Ord>(rows: &mut Vec<T>, others: &[T], key: fn(&T) -> K, ad
             Some(&place) => add(&mut rows[place], other),
             None => rows.push(other.clone()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row(site: &str, way: &str, seconds: u32) -> LoopStats {
+        let (iterations, seconds) = (1000 * u64::from(seconds), f64::from(seconds));
+        LoopStats { site: site.into(), way: way.into(), seconds, wall_seconds: seconds, iterations }
+    }
+
+    #[test]
+    fn a_loops_time_by_the_clock_is_that_of_one_process() {
+        let step = Stats { loops: vec![row("a", "paged", 2)], ..Stats::default() };
+        let mut sum = step.clone();
+        sum.add(&step);
+        assert_eq!(sum.loops, [LoopStats { wall_seconds: 2.0, ..row("a", "paged", 4) }]);
+    }
+
+    #[test]
+    fn earlier_costs_are_carried_only_where_this_run_has_none() {
+        let earlier = [row("a", "planned", 8), row("a", "general", 4), row("a", "paged", 2), row("b", "planned", 6)];
+        let carried = |loops, cut_short| {
+            let mut stats = Stats { loops, cut_short, ..Stats::default() };
+            stats.carry_loops(&earlier);
+            stats.loops
+        };
+        let of_a = [row("a", "paged", 3), row("a", "planned", 4), row("a", "general", 4)];
+        assert_eq!(carried(vec![row("a", "paged", 3)], false), of_a);
+        assert_eq!(carried(vec![row("a", "paged", 3)], true), [&of_a[..], &earlier[3..]].concat());
+        assert_eq!(carried(Vec::new(), false), earlier);
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use farside_cache::{BlockAround, Cache};
 use farside_governor::budget::{Use, thread_share_bytes};
-use farside_launch::Governing;
+use farside_launch::{Governing, LoopStats};
 
 use crate::readable::Readable;
 
@@ -60,6 +60,14 @@ pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn
 pub fn note_forked() {
     FORKED.store(true, Relaxed);
     JOB.get().inspect(|job| job.cache.sharing.note_forked());
+}
+
+/// The costs from which this process's loops have learnt.
+pub fn earlier_loop_stats() -> &'static [LoopStats] {
+    match JOB.get().map(|job| &job.config.governing) {
+        Some(Governing::Learnt(loops)) => loops,
+        _ => &[],
+    }
 }
 
 impl Job {

@@ -67,7 +67,7 @@ pub use calls::expect;
 pub use calls::shared::{IMITATED, slowly};
 pub use counters::{prefetch_stats, stats};
 pub use faults::{end_fault_handler, leave_by_jump, run_fault_handler};
-pub use job::{Blocks, Config, note_forked};
+pub use job::{Blocks, Config, earlier_loop_stats, note_forked};
 pub use nests::{forbid_nests, has_entered_a_nest, loop_stats};
 pub use restrictions::{avoid, avoid_hole, quiesce};
 pub use thread::{empty_buffers, give_back_unused, is_any_thread_in_a_nest};

@@ -136,10 +136,11 @@ impl Job {
         self.reporter.feed.report(&Report { hold: Some(hold), ..Report::default() });
     }
 
-    /// With those of the job's other processes.
-    fn whole_stats(&self) -> Stats {
-        let mut stats = self.stats();
+    /// With those of the job's other processes, and the loops' costs from earlier runs.
+    fn whole_stats(&self, cut_short: bool) -> Stats {
+        let mut stats = Stats { cut_short, ..self.stats() };
         stats.add(&self.reporter.others.lock());
+        stats.carry_loops(farside_sections::earlier_loop_stats());
         stats
     }
 
@@ -151,7 +152,7 @@ impl Job {
             std::thread::sleep(self.timeline.record(self).min(WRITE_PERIOD));
             if written_at.elapsed() >= WRITE_PERIOD && stats_stream().is_none() && Stats::can_replace(path) {
                 written_at = Instant::now();
-                let (stats, _writing) = (self.whole_stats(), self.reporter.writing.lock());
+                let (stats, _writing) = (self.whole_stats(true), self.reporter.writing.lock());
                 if !self.reporter.has_finished.load(Relaxed) {
                     // If the trouble lasts, the write at the exit reports it.
                     let _ = stats.write(path);
@@ -222,7 +223,7 @@ fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
     if !job.place.is_first() {
         return;
     }
-    let (stats, _writing) = (Stats { cut_short, ..job.whole_stats() }, reporter.writing.lock());
+    let (stats, _writing) = (job.whole_stats(cut_short), reporter.writing.lock());
     let written = match stats_stream() {
         Some(mut stream) => stream.write_all(stats.to_json().as_bytes()),
         None => farside_shelter::privately(|| stats.write(path)),

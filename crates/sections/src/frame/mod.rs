@@ -53,6 +53,8 @@ pub(crate) struct Frame {
     is_sharing: bool,
     runaheads: Runaheads,
     meter: Meter,
+    /// The highest budget that it has seen since it last gave back its memory.
+    sized_for_bytes: usize,
 }
 
 /// Slots for a nest that belong to no frame: every access misses, and runs in place.
@@ -102,6 +104,7 @@ impl Frame {
             is_sharing: false,
             runaheads,
             meter: Meter::new(job, &nests::get(nest).governed),
+            sized_for_bytes: job.cache.budget_bytes(),
         };
         let frame = Box::leak(Box::new(frame));
         let address = std::ptr::from_mut(frame) as usize;
@@ -227,6 +230,7 @@ impl Frame {
         }
         self.runaheads.slices.iter_mut().for_each(SliceState::rest);
         (self.is_sharing, self.tangle) = (false, Tangle::default());
+        self.sized_for_bytes = self.job.cache.budget_bytes();
         self.watch.hold(None);
         self.return_freed(usize::MAX);
     }

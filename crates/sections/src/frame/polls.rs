@@ -4,6 +4,7 @@ use farside_governor::escape::Way;
 
 use super::Frame;
 use crate::governing::meter::RENEWAL;
+use crate::governing::resizing::is_another_budget;
 use crate::mapped::pinned::{MANY_PINS, PINNED};
 
 impl Frame {
@@ -16,6 +17,7 @@ impl Frame {
             && self.meter.way != Way::General
             && self.meter.count(self.meter.allowance + beyond)
         {
+            self.fit_budget();
             self.report();
             self.renew();
         }
@@ -37,6 +39,16 @@ impl Frame {
         }
         if self.meter.is_outdated() {
             self.header().countdown = 0;
+        }
+    }
+
+    /// Gives back the buffers once the budget has fallen far below the one that they were sized for. They would leave no room for
+    /// the other threads' buffers, nor for lines, so the nest would crawl in any way.
+    fn fit_budget(&mut self) {
+        let budget_bytes = self.job.cache.budget_bytes();
+        self.sized_for_bytes = self.sized_for_bytes.max(budget_bytes);
+        if is_another_budget(self.sized_for_bytes, budget_bytes) {
+            self.rest();
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) const RENEWAL: Duration = REPORT_GAP.saturating_mul(4);
 pub(crate) const TURN: Duration = Duration::from_millis(100);
 /// A poll then costs under 1% of the quickest loops. More would delay the news that a loop has begun to fault.
 const MAX_ALLOWANCE: usize = UNTIMED_ALLOWANCE / 4;
+/// Reading the clock at so many entries costs a thousandth of the [`TURN`] that has asked for it.
+const TIMED_ENTRIES: u32 = 2048;
 
 /// A reading of the processor's time-stamp counter, which takes half as long as reading a clock.
 #[derive(Clone, Copy)]
@@ -126,6 +128,15 @@ impl Totals {
     }
 }
 
+/// What is known of the time that a report covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stretch {
+    /// It ended at the first poll that was due. If it was long, the thread has been elsewhere.
+    Polled,
+    /// It was long because the nest had no chance to poll, as in the original version of a sweep.
+    Unbroken,
+}
+
 pub(crate) struct Meter {
     job: &'static Job,
     pub governed: &'static Governed,
@@ -179,13 +190,18 @@ impl Meter {
 
     /// Reports, and starts on the next report.
     pub fn report(&mut self) {
+        self.report_stretch(Stretch::Polled);
+    }
+
+    fn report_stretch(&mut self, stretch: Stretch) {
         let ended = Totals::read(self.polled_at);
         let report = self.carried.fit(ended.report_since(self.began, self.iterations));
         // A report that has taken long, and not in Farside, shows that the thread was busy with another phase.
         let has_run_others = report.all_iterations.saturating_sub(report.iterations) as usize > MAX_ALLOWANCE;
         let has_run_long = report.running > TURN + report.in_runtime + report.looking_ahead && report.iterations > 1;
         let was_absent = has_run_long || has_run_others && ended.now - self.began.now > TURN;
-        if !self.is_first && !was_absent {
+        let counts = stretch == Stretch::Unbroken || !self.is_first && !was_absent;
+        if counts && !self.governed.is_unsettled(self.job.cache) {
             self.governed.report(&self.job.config.governing, self.way, &report);
         }
         self.apply_sharing();
@@ -204,27 +220,40 @@ impl Meter {
 pub(crate) struct OriginalMeter {
     meter: Meter,
     iterations: usize,
+    /// At how many more entries it reads the clock, because it has lately run for long without a poll.
+    entries_to_time: u32,
+    /// The thread was not absent between the start of this report and its last entry.
+    has_timed_entry: bool,
 }
 
 impl OriginalMeter {
     pub fn new(job: &'static Job, governed: &'static Governed) -> Self {
-        Self { meter: Meter::new(job, governed), iterations: 0 }
+        Self { meter: Meter::new(job, governed), iterations: 0, entries_to_time: 0, has_timed_entry: true }
     }
 
     pub fn is_general(&self) -> bool {
         self.meter.way == Way::General
     }
 
-    /// What is left of its allowance, unless the way has changed.
+    /// What is left of its allowance, unless it must [start afresh](Self::adopt).
     #[inline]
-    pub fn allowance(&self) -> Option<usize> {
-        (!self.meter.is_outdated()).then(|| self.meter.allowance - self.iterations)
+    pub fn allowance(&mut self) -> Option<usize> {
+        self.has_timed_entry = self.entries_to_time > 0;
+        let was_absent = self.has_timed_entry && self.time_entry() > TURN;
+        (!self.meter.is_outdated() && !was_absent).then(|| self.meter.allowance - self.iterations)
+    }
+
+    /// How long ago the present report began.
+    #[cold]
+    fn time_entry(&mut self) -> Duration {
+        self.entries_to_time -= 1;
+        farside_critical::run(|| self.meter.job.now()) - self.meter.began.now
     }
 
     /// Starts afresh in the governor's way, and returns the first allowance.
     pub fn adopt(&mut self) -> usize {
         self.meter.adopt();
-        self.iterations = 0;
+        (self.iterations, self.has_timed_entry) = (0, true);
         self.meter.allowance
     }
 
@@ -237,9 +266,18 @@ impl OriginalMeter {
 
     /// True if a report was due.
     pub fn poll(&mut self) -> bool {
+        let has_overrun = self.iterations > self.meter.allowance + MAX_ALLOWANCE;
         let is_due = self.meter.count(std::mem::take(&mut self.iterations));
         if is_due {
-            self.meter.report();
+            let is_long = has_overrun && self.meter.polled_at - self.meter.began.now > TURN;
+            if is_long {
+                self.entries_to_time = TIMED_ENTRIES;
+            }
+            self.meter.report_stretch(if is_long && self.has_timed_entry {
+                Stretch::Unbroken
+            } else {
+                Stretch::Polled
+            });
         }
         is_due
     }

@@ -2,4 +2,5 @@
 
 pub mod meter;
 pub mod overstay;
+pub mod resizing;
 pub mod ways;

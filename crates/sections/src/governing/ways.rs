@@ -3,10 +3,12 @@
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use farside_abi::{Kind, Section, Switching};
+use farside_cache::{Cache, Usage};
 use farside_governor::escape::{Escape, Report, Spent, Way};
 use farside_launch::{Governing, LoopStats};
 use parking_lot::Mutex;
 
+use super::resizing::BudgetWatch;
 use crate::job::Job;
 
 /// One nest's governor, for all threads and the whole job.
@@ -14,13 +16,15 @@ pub(crate) struct Governed {
     /// Its name in statistics. Copies of a loop may share one.
     site: String,
     escape: Mutex<Escape>,
+    budget: Mutex<BudgetWatch>,
     /// A copy of its way, which threads read without the lock.
     way: AtomicU8,
     pub has_plan: bool,
     /// Its plan does more than give hints to sweeps.
     pub relies_on_plan: bool,
     /// A nest that walks long lists keeps its frame on page faults. If a list has outgrown the budget, each of millions of links
-    /// would cost its original version a page fault.
+    /// would cost its original version a page fault. So does a sweep that relies on its plan: its original version has no polls,
+    /// and so could not come back before its end.
     keeps_frame: bool,
 }
 
@@ -51,9 +55,11 @@ impl Governed {
             site,
             way: AtomicU8::new(escape.way() as u8),
             escape: Mutex::new(escape),
+            budget: Mutex::new(BudgetWatch::new(local_bytes)),
             has_plan,
             relies_on_plan,
-            keeps_frame: sections.iter().any(|section| section.kind == Kind::ListRanking),
+            keeps_frame: sections.iter().any(|section| section.kind == Kind::ListRanking)
+                || switching == Switching::OnEntry && relies_on_plan,
         }
     }
 
@@ -74,6 +80,19 @@ impl Governed {
         !self.has_plan || self.way() == Way::General
     }
 
+    /// Whether the job is adapting to a new budget, so that a report says nothing of the nest. The governor then starts afresh.
+    pub fn is_unsettled(&self, cache: &Cache) -> bool {
+        let held_bytes = || {
+            let Usage { pinned_bytes, mapped_bytes, fallback_bytes, buffer_bytes, .. } = cache.usage();
+            pinned_bytes + mapped_bytes + fallback_bytes + buffer_bytes
+        };
+        let is_unsettled = self.budget.lock().is_unsettled(cache.budget_bytes(), held_bytes);
+        if is_unsettled {
+            self.escape.lock().start_afresh();
+        }
+        is_unsettled
+    }
+
     /// Hands in a report that was measured in `way`, unless the nest has left that meanwhile.
     pub fn report(&self, governing: &Governing, way: Way, report: &Report) {
         let mut escape = self.escape.lock();
@@ -88,7 +107,7 @@ impl Governed {
         self.way.store(escape.way() as u8, Relaxed);
     }
 
-    /// What it has cost in each way in which it has run.
+    /// What it has cost in each way in which it has run in this process.
     pub fn stats(&self) -> impl Iterator<Item = LoopStats> {
         let ways = Way::ALL.into_iter().zip(self.escape.lock().record()).filter(|(_, spent)| spent.iterations > 0);
         ways.map(|(way, Spent { seconds, wall_seconds, iterations })| LoopStats {
@@ -115,7 +134,9 @@ fn spent(loops: &[LoopStats], site: &str, way: Way) -> Spent {
     for &LoopStats { seconds, wall_seconds, iterations, .. } in
         loops.iter().filter(|one| one.site == site && one.way == name(way))
     {
-        sum.add(Spent { seconds, wall_seconds, iterations });
+        sum.add(Spent { seconds, wall_seconds: 0.0, iterations });
+        // Each copy has a governor of its own, which stakes a share of this.
+        sum.wall_seconds = sum.wall_seconds.max(wall_seconds);
     }
     sum
 }
@@ -147,6 +168,12 @@ mod tests {
     #[test]
     fn a_nest_that_walks_long_lists_leaves_its_frame_for_its_general_version() {
         assert!(after_a_crawl(Kind::ListRanking, Switching::WithGeneral, &Governing::General).runs_original());
+    }
+
+    #[test]
+    fn a_sweep_that_has_left_its_plan_keeps_its_frame_and_so_its_polls() {
+        let nest = after_a_crawl(Kind::Fields, Switching::OnEntry, &Governing::Measured);
+        assert_eq!((nest.way(), nest.runs_original()), (Way::Paged, false));
     }
 
     #[test]

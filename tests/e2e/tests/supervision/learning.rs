@@ -41,6 +41,19 @@ fn a_record_that_an_editor_has_saved_is_read() {
 }
 
 #[test]
+fn costs_that_were_multiplied_are_cut_down_and_those_that_overflowed_are_dropped() {
+    let (cluster, folder, sound) = (Cluster::start(2, "64MiB"), scratch(), record().loops.remove(0));
+    let times =
+        |seconds| LoopStats { site: format!("job.c:{seconds}"), seconds, wall_seconds: seconds, ..sound.clone() };
+    let loops = vec![sound.clone(), times(5e6), times(1e25), times(f64::INFINITY)];
+    let text = Stats { loops, elapsed_seconds: 60.0, ..Stats::default() }.to_json();
+    let outcome = night_after(&cluster, folder.path(), &text);
+    assert_eq!((outcome.status, outcome.stderr.as_str()), (0, ""));
+    let kept = loops_in(&std::fs::read_to_string(folder.path().join("run.json")).unwrap());
+    assert_eq!(kept, [sound.clone(), LoopStats { wall_seconds: 60.0, ..times(5e6) }]);
+}
+
+#[test]
 fn another_programs_json_is_refused_as_a_record_and_kept() {
     let (cluster, folder, text) = (Cluster::start(2, "64MiB"), scratch(), r#"{"name": "settings"}"#);
     night_after(&cluster, folder.path(), text).failure(78, &["is not a file that --stats has written"]);

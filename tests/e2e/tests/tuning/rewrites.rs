@@ -127,6 +127,47 @@ fn a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run() {
 }
 
 #[test]
+fn a_long_sweep_gives_up_its_try_of_page_faults_half_way_and_records_it() {
+    let (program, folder) = (Program::compile("rewrites/long_sweeps.c", &[]), scratch());
+    let (tuned, record) = (program.tune(&["32"]), folder.path().join("record.json"));
+    let night = || run(&program, &tuned, &["--learn-from", record.to_str().unwrap()], &["320"]);
+    let ways_of = |stats: &Stats, kind: &str| -> Vec<LoopStats> {
+        stats.loops.iter().filter(|one| one.site.contains(kind)).cloned().collect()
+    };
+
+    let first = night();
+    // A sweep that only has hints runs its original version, which has no polls.
+    assert!(ways_of(&first, "Tile").iter().any(|one| one.way == "paged"), "{:#?}", first.loops);
+    // The plan is to be far cheaper than it really is, and long enough for a try, so that no clock decides.
+    let sweep = ways_of(&first, "Fields").remove(0);
+    let planned = LoopStats { way: "planned".into(), seconds: 3.0, wall_seconds: 3.0, iterations: 1 << 40, ..sweep };
+    Stats { loops: vec![planned], ..first }.write(&record).unwrap();
+
+    let second = ways_of(&night(), "Fields");
+    let measured = second.iter().filter(|one| one.iterations < 1 << 30).map(|one| one.way.as_str());
+    assert_eq!(Vec::from_iter(measured), ["planned", "paged"], "{second:#?}");
+}
+
+#[test]
+fn the_steps_of_a_job_do_not_multiply_the_costs_that_they_have_learnt() {
+    let (program, folder) = (Program::compile("rewrites/long_sweeps.c", &[]), scratch());
+    let (tuned, record) = (program.tune(&["32"]), folder.path().join("record.json"));
+    let mut first = run(&program, &tuned, &[], &["96"]);
+    first.loops.retain(|one| one.site.contains("Fields") && one.way == "planned");
+    let paged =
+        LoopStats { way: "paged".into(), seconds: 2.0, wall_seconds: 2.0, iterations: 1, ..first.loops[0].clone() };
+    first.loops.push(paged.clone());
+    first.write(&record).unwrap();
+
+    let path = record.to_str().unwrap();
+    let options = ["--local-memory", "96MiB", "--learn-from", path, "--stats", path];
+    let cluster = Cluster::start(4, "256MiB");
+    cluster.run(&options, "sh").args(["-c", "$0 160 && $0 160 && true"]).arg(&tuned).success();
+    let second: Stats = serde_json::from_slice(&std::fs::read(&record).unwrap()).unwrap();
+    assert!(second.loops.contains(&paged), "{:#?}", second.loops);
+}
+
+#[test]
 fn a_record_that_is_no_file_of_statistics_is_refused() {
     let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
     let record = folder.path().join("record.json");

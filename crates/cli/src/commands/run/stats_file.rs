@@ -11,6 +11,10 @@ use rustix::fs::OFlags;
 
 /// As many as the kernel follows.
 const MAX_LINKS: usize = 40;
+/// Thirty years. No loop has run for so long, and none can count 2^64 iterations in less.
+const MAX_LOOP_SECONDS: f64 = 1e9;
+/// A loop's recorded time by the clock is believed up to this, however short its run was. It stakes only the least price.
+const BELIEVED_WALL_SECONDS: f64 = 3.0;
 
 /// Finds out now, not after hours, that the file cannot be written; and leaves no older run's figures in it.
 ///
@@ -53,6 +57,8 @@ pub fn read_loops(path: &Path) -> anyhow::Result<Vec<LoopStats>> {
         #[serde(rename = "fetched_bytes")]
         _fetched_bytes: u64,
         #[serde(default)]
+        elapsed_seconds: f64,
+        #[serde(default)]
         loops: Vec<LoopStats>,
     }
 
@@ -63,7 +69,7 @@ pub fn read_loops(path: &Path) -> anyhow::Result<Vec<LoopStats>> {
     let text = String::from_utf8_lossy(&text);
     // An editor may have added a byte order mark, and a crash may leave zeros for the blocks that were not written.
     match serde_json::from_str::<Record>(text.trim_start_matches('\u{feff}').trim_end_matches('\0')) {
-        Ok(record) => Ok(record.loops),
+        Ok(record) => Ok(believable(record.loops, record.elapsed_seconds)),
         Err(error) if error.is_eof() => {
             let warning =
                 format!("--learn-from {} is empty or cut short, so this run learns nothing from it", path.display());
@@ -73,4 +79,14 @@ pub fn read_loops(path: &Path) -> anyhow::Result<Vec<LoopStats>> {
         Err(error) => Err(error)
             .with_context(|| format!("--learn-from {} is not a file that --stats has written", path.display())),
     }
+}
+
+/// A file may have costs that were counted many times over. The cost of an iteration is still right then, unless a figure has
+/// overflowed. But a loop stakes a share of its time by the clock on any way that it begins in, so that is cut down to the run's.
+fn believable(mut loops: Vec<LoopStats>, elapsed_seconds: f64) -> Vec<LoopStats> {
+    loops.retain(|one| (0.0..MAX_LOOP_SECONDS).contains(&one.seconds) && one.iterations > 0);
+    for one in &mut loops {
+        one.wall_seconds = one.wall_seconds.clamp(0.0, elapsed_seconds.max(BELIEVED_WALL_SECONDS));
+    }
+    loops
 }
