@@ -491,7 +491,7 @@ mod tests {
     #[test]
     fn a_crawl_ends_in_the_general_version() {
         // The first verdict lasts for 6.4 s.
-        assert!(run(&mut Escape::new(&Way::ALL), 6, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+        assert!(run(&mut Escape::new(&Way::ALL), 6, [CRAWLING, GENERAL, CRAWLING])[1] > 1.0 - 0.2 / 6.0);
     }
 
     #[test]
@@ -531,7 +531,7 @@ mod tests {
         let mut escape = Escape::new(&Way::ALL);
         run(&mut escape, 100, [HEALTHY, GENERAL, CRAWLING]);
         let began = escape.price;
-        assert!(run(&mut escape, 6, [CRAWLING, GENERAL, CRAWLING])[1] > 0.98);
+        assert!(run(&mut escape, 6, [CRAWLING, GENERAL, CRAWLING])[1] > 1.0 - 0.2 / 6.0);
         assert_eq!(escape.price, 2.0 * began, "it has moved more than once");
     }
 

@@ -17,8 +17,8 @@ impl Frame {
             && self.meter.way != Way::General
             && self.meter.count(self.meter.allowance + beyond)
         {
-            self.fit_budget();
             self.report();
+            self.fit_budget();
             self.renew();
         }
         if self.meter.is_outdated() {
@@ -49,6 +49,8 @@ impl Frame {
         self.sized_for_bytes = self.sized_for_bytes.max(budget_bytes);
         if is_another_budget(self.sized_for_bytes, budget_bytes) {
             self.rest();
+            // Until the other threads have done likewise it may get no buffers, so its next polls must come soon.
+            self.adopt_way();
         }
     }
 

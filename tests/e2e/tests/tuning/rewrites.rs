@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use farside_e2e::{Cluster, Program, Run, scratch};
+use farside_e2e::{Cluster, Program, Run, scratch, wait_until};
 use farside_launch::{LoopStats, Stats};
 
 /// Runs a tuned program far, checks that it prints what the stock build does, and returns its statistics.
@@ -165,6 +165,24 @@ fn the_steps_of_a_job_do_not_multiply_the_costs_that_they_have_learnt() {
     cluster.run(&options, "sh").args(["-c", "$0 160 && $0 160 && true"]).arg(&tuned).success();
     let second: Stats = serde_json::from_slice(&std::fs::read(&record).unwrap()).unwrap();
     assert!(second.loops.contains(&paged), "{:#?}", second.loops);
+}
+
+#[test]
+fn a_running_loops_buffers_shrink_with_the_budget() {
+    const LOWERED_BYTES: u64 = 80 << 20;
+    let (program, folder) = (Program::compile("rewrites/endless_partition.c", &[]), scratch());
+    let (tuned, path) = (program.tune(&["2000000", "256", "1"]), folder.path().join("stats.json"));
+    let cluster = Cluster::start(4, "512MiB");
+    let options = ["--name=deal", "--local-memory=384MiB", "--without=governor", "--stats", path.to_str().unwrap()];
+    let _job = cluster.run(&options, &tuned).args(["40000000", "2000", "1000000"]).start();
+    let buffer_bytes = || {
+        let stats: Stats = serde_json::from_slice(&std::fs::read(&path).ok()?).ok()?;
+        Some(stats.budget.last()?.buffer_bytes)
+    };
+
+    wait_until("the buffers to grow", || buffer_bytes().is_some_and(|bytes| bytes > 2 * LOWERED_BYTES));
+    cluster.farside(&["budget", "deal", &LOWERED_BYTES.to_string()]).success();
+    wait_until("the buffers to shrink", || buffer_bytes().is_some_and(|bytes| bytes < LOWERED_BYTES));
 }
 
 #[test]
