@@ -247,3 +247,48 @@ pub fn last_copy_bytes(own: &Stock, others: &[&Stock]) -> u64 {
 fn released<'a>(stocks: impl Iterator<Item = &'a Stock>) -> RangeSet<u64> {
     stocks.flat_map(|stock| &stock.released).filter(|run| !run.is_empty()).cloned().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::control::Room;
+    use farside_wire::{Epoch, SLAB_UNIT_BYTES};
+
+    use super::*;
+
+    /// What the first lender orders for its marked copy of a slab, if two others have frozen ones. Each is given by its rack.
+    fn task_for_a_marked_copy(racks: [&str; 3]) -> Task {
+        let site = |(id, rack): (u16, &str)| {
+            let member = Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), id.to_string(), SLAB_UNIT_BYTES);
+            let condition = if id == 1 { Condition::Marked } else { Condition::Frozen };
+            let stock = Stock {
+                is_heard: false,
+                was_reclaimed: false,
+                has_ended: false,
+                owed_bytes: None,
+                room: Room::default(),
+                copies: vec![Held {
+                    arrived_bytes: SLAB_UNIT_BYTES,
+                    slab: SlabId(0),
+                    bytes: SLAB_UNIT_BYTES,
+                    epoch: Epoch(0),
+                    condition,
+                    is_doomed: false,
+                }],
+                released: Vec::new(),
+                promises: Vec::new(),
+            };
+            (Member { rack: Some(rack.to_owned()), ..member }, vec![stock])
+        };
+        let stocks = Vec::from_iter((1..).zip(racks).map(site));
+        let mut caretaker = Caretaker::new(LenderId(1));
+        caretaker.handle_members(&Vec::from_iter(stocks.iter().map(|(member, _)| member.clone())));
+        caretaker.begin_round(&[JobId(1)], std::iter::empty(), false, Duration::ZERO).unwrap();
+        caretaker.end_round(&stocks, Duration::ZERO)[&LenderId(1)][0].task
+    }
+
+    #[test]
+    fn a_marked_copy_stays_if_it_has_become_the_last_outside_a_rack() {
+        assert!(matches!(task_for_a_marked_copy(["a", "a", "b"]), Task::Doom(.., true)));
+        assert!(matches!(task_for_a_marked_copy(["a", "b", "b"]), Task::Mark(.., false)));
+    }
+}
