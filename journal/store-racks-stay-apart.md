@@ -24,6 +24,19 @@ A first form counted a slab's own standby as room in another rack. That stopped 
 Since nothing undoes a parting any more, it no longer waits for a lender with a sixteenth free. That wait had left slabs within one rack beside room for them.
 It still yields to copies that are being moved to make room, but no longer to a mere appeal, which a job without room repeats for as long as it waits.
 
+## Promises in the way
+
+All that was not enough. On real processes, two racks of four were 80% full, and each was paused in turn. Repairs filled the one that answered, and 40 MiB stayed within it after the other had returned.
+That rack had 198 MiB free, all of it promised. A suspended job's copies all parted in the same trial, and nothing was lost in any of four, although clones filled the answering half to 99%.
+
+So a slab within one rack is now a reason to make room, the last of all: the usual rounds run with such slabs counted as misplaced, one wish at a time, and promises move out of its way.
+In the story `a silent rack`, 21 seeds of 30 never parted without that, and none of 600 with it.
+
+These efforts have their own count of failures. At first they shared that of repairs, and by reading a rack that can never take its share would then have made a repair wait up to 32 s for its room.
+After four failures they stop until a lender joins or returns, since each costs all jobs their extra copies. Room that comes free unpromised is still taken at once.
+
+Caretakers move no promises, so a silent heap's copies part only into unpromised room.
+
 ## Reservations
 
 Shares were even over the lenders, so three hosts beside nine held a quarter of two copies. Now the lenders outside the largest rack first get one whole copy, as far as they have room, and the rest is divided evenly above that.

@@ -443,6 +443,7 @@ const STORIES: &[Story] = &[
     ("capacity: brim-full", |seed| untallied(seed, capacity::run_brim_full)),
     ("capacity: sized in racks", |seed| untallied(seed, capacity::run_sized_in_racks)),
     ("capacity: a rack lost at the brim", |seed| untallied(seed, capacity::run_lost_at_the_brim)),
+    ("capacity: a silent rack", |seed| untallied(seed, capacity::run_with_a_silent_rack)),
     ("capacity: restarts", |seed| untallied(seed, capacity::run_with_restarts)),
     ("capacity: racing", |seed| untallied(seed, capacity::run_racing)),
     ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),

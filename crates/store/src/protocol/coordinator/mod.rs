@@ -512,10 +512,17 @@ impl Coordinator {
         for peer in self.pace.as_mut().map(|pace| pace.review(&mut self.peers)).unwrap_or_default() {
             self.events.handle_slow(peer, &self.peers);
         }
-        let are_slabs_waiting = self.slabs.iter().flatten().any(|it| it.needs_room(&self.peers) && !it.is_busy());
+        let mut rack_rooms = RackRooms::of(&self.peers);
+        let is_any_within_a_rack = self.slabs.iter().flatten().any(|it| it.is_within_a_rack(&self.peers));
+        let may_part = self.rearranging.review_parting(is_any_within_a_rack, self.peers.now);
+        let needs_room =
+            |it: &Replicas| it.needs_room(&self.peers) || (may_part && it.needs_room_to_part(&rack_rooms, &self.peers));
+        let are_slabs_waiting = self.slabs.iter().flatten().any(|it| needs_room(it) && !it.is_busy());
         self.rearranging.handle_review(are_slabs_waiting, self.peers.now);
-        let is_making_room = self.rearranging.is_making_room(self.peers.now);
-        let rack_rooms = if is_making_room { RackRooms::default() } else { RackRooms::of(&self.peers) };
+        if self.rearranging.is_making_room(self.peers.now) {
+            // That room is meant for something else, or the rounds themselves part the copies.
+            rack_rooms = RackRooms::default();
+        }
         let mut risks = Risks::default();
         for replicas in self.slabs.iter_mut().flatten() {
             replicas.count_risks(&mut risks, &self.peers);

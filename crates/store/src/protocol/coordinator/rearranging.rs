@@ -1,4 +1,4 @@
-//! Making room, for whatever needs it: an allocation, a drain, a missing standby, a repair.
+//! Making room, for whatever needs it: an allocation, a drain, a missing standby, a repair, a second rack.
 //!
 //! Each of those first takes what room there is by itself. If there is none, the job makes an *effort*, in rounds. A round
 //! surveys the lenders' books, and takes the steps that the [layout](super::layout) suggests. If the job's own slabs cannot
@@ -53,6 +53,8 @@ const MEMORY: Duration = Duration::from_secs(5);
 const MAX_REST_LOG_S: u32 = 5;
 /// [Regaining](super::regaining) the room for repair ends after so many rounds in a row that have brought no progress.
 const FRUITLESS_REGAINING_ROUNDS: u32 = 32;
+/// Efforts to part copies are given up after so many have failed, until the cluster changes. Unequal racks may never allow it.
+const MAX_FAILED_PARTINGS: u32 = 4;
 
 struct Effort {
     /// Of the reservation, unless it is for slabs that exist.
@@ -60,11 +62,19 @@ struct Effort {
     least_trouble_bytes: u64,
     fruitless_rounds: u32,
     has_asked_for_spares: bool,
+    /// It is only for slabs within one rack.
+    parts_copies: bool,
 }
 
 impl Effort {
     fn new(ticket: Option<u64>) -> Self {
-        Self { ticket, least_trouble_bytes: u64::MAX, fruitless_rounds: 0, has_asked_for_spares: false }
+        Self {
+            ticket,
+            least_trouble_bytes: u64::MAX,
+            fruitless_rounds: 0,
+            has_asked_for_spares: false,
+            parts_copies: false,
+        }
     }
 
     fn count_round(&mut self, trouble_bytes: u64) {
@@ -110,6 +120,9 @@ pub(super) struct Rearranging {
     regaining: Option<Effort>,
     failures_for_slabs: u32,
     rests_until: Duration,
+    /// The same for efforts to part copies, whose failures must hold up no repair.
+    failed_partings: u32,
+    parting_rests_until: Duration,
     /// It has taken a round for another job, and has yet to say that this is over.
     owes_word: bool,
     /// The lender that brought the latest appeal, and when.
@@ -121,6 +134,7 @@ impl Rearranging {
     /// The cluster has changed, so what failed before may succeed.
     pub fn start_afresh(&mut self) {
         (self.effort, self.regaining, self.failure, self.failures_for_slabs, self.rests_until) = Default::default();
+        self.failed_partings = 0;
     }
 
     /// A reservation needs room. What is under way already gets the time of a round.
@@ -143,6 +157,14 @@ impl Rearranging {
             (self.regaining, self.failures_for_slabs, self.rests_until) = Default::default();
             self.effort.take_if(|effort| effort.ticket.is_none());
         }
+    }
+
+    /// Whether an effort to part copies may begin or go on.
+    pub fn review_parting(&mut self, is_any_within_a_rack: bool, now: Duration) -> bool {
+        if !is_any_within_a_rack {
+            self.failed_partings = 0;
+        }
+        self.failed_partings < MAX_FAILED_PARTINGS && now >= self.parting_rests_until
     }
 
     /// Whether memory has lately been short, for this job or another.
@@ -455,10 +477,11 @@ impl Coordinator {
                 (Rule::CopiesOnly(self.shortfall.lost(peers)), bytes <= free_bytes)
             }
             None if !self.slabs.iter().flatten().any(|slab| slab.needs_room(peers)) => {
-                return self.rearranging.handle_review(false, peers.now);
+                return self.make_room_to_part(survey);
             }
             None => (self.rule(), survey.might_fit(survey.heap_bytes(peers), peers)),
         };
+        self.rearranging.effort.take_if(|effort| effort.parts_copies);
         let may_regain = could_fit && rule == Rule::Standbys && self.is_cluster_whole(survey);
         let regaining = self.rearranging.regaining.take().filter(|_| may_regain);
         let was_regaining = regaining.is_some();
@@ -478,6 +501,23 @@ impl Coordinator {
             (this.are_slabs_waiting, this.failures_for_slabs) = (false, this.failures_for_slabs + 1);
             self.give_up_on_draining_lenders(survey);
         }
+    }
+
+    /// Moves promises out of the way of copies that should go to another rack. It comes after all other needs, and gives up nothing.
+    fn make_room_to_part(&mut self, survey: &Survey) {
+        let now = self.peers.now;
+        let is_needed = self.slabs.iter().flatten().any(|slab| slab.is_within_a_rack(&self.peers));
+        let is_possible = self.rule() == Rule::Standbys && self.is_cluster_whole(survey);
+        if self.rearranging.review_parting(is_needed, now) && is_needed && is_possible {
+            let effort = self.rearranging.effort.take().filter(|effort| effort.parts_copies);
+            self.rearranging.effort = Some(effort.unwrap_or(Effort { parts_copies: true, ..Effort::new(None) }));
+            if self.strive(None, survey, Rule::Standbys, &[], true) {
+                return;
+            }
+            self.rearranging.failed_partings += 1;
+            self.rearranging.parting_rests_until = now + Duration::from_secs(1 << self.rearranging.failed_partings);
+        }
+        self.rearranging.handle_review(false, now);
     }
 
     /// Whether nothing awaits repair, and no lender drains.
@@ -592,7 +632,13 @@ impl Coordinator {
         if effort.fruitless_rounds >= FRUITLESS_ROUNDS {
             return false;
         }
-        let manner = if effort.fruitless_rounds >= FRUITLESS_ROUNDS / 2 { Layout::out_of_a_dead_end } else { identity };
+        let manner = if effort.parts_copies {
+            Layout::parting_copies
+        } else if effort.fruitless_rounds >= FRUITLESS_ROUNDS / 2 {
+            Layout::out_of_a_dead_end
+        } else {
+            identity
+        };
         let Round { trouble_bytes, overflow_bytes, wanted_bytes, .. } = self.take_round(survey, rule, sizes, manner);
         if overflow_bytes > 0 {
             let uses_draining_lenders = self.peers.iter().any(|(_, lender)| lender.is_last_standby());

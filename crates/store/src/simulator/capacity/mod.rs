@@ -27,7 +27,7 @@ use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, 
 
 pub use bounds::run as run_racing;
 pub use losses::run;
-pub use racks::{run_lost_at_the_brim, run_sized_in_racks};
+pub use racks::{run_lost_at_the_brim, run_sized_in_racks, run_with_a_silent_rack};
 pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
 pub use sizing::{

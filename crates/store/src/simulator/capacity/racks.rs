@@ -130,6 +130,25 @@ pub fn run_lost_at_the_brim(seed: u64) {
     cluster.run_until("repaired", Cluster::is_repaired);
 }
 
+/// Two equal racks are nearly as full as the rule allows. One is silent for a while, so repairs fill the other.
+pub fn run_with_a_silent_rack(seed: u64) {
+    let lenders = 3 + usize::try_from(seed % 3).unwrap();
+    let mut cluster = Cluster::in_racks(seed, &[lenders; 2], 1 + seed / 3 % 3);
+    cluster.take_in_turns(cluster.sized_units(Sizing::Full) * (90 + seed % 10) / 100);
+    cluster.lenders[..lenders].iter_mut().for_each(|lender| lender.is_silent = true);
+    (0..500).for_each(|_| cluster.step());
+    cluster.lenders.iter_mut().for_each(|lender| lender.is_silent = false);
+    // Repairs that have begun may still end.
+    (0..100).for_each(|_| cluster.step_unchecked());
+    cluster.last_holders.clear();
+    cluster.run_until("parted", |it| it.slabs_within_a_rack() == 0 && it.has_room_for_any_loss());
+}
+
+#[test]
+fn promises_make_way_for_copies_to_part() {
+    run_in_clusters(0..30, run_with_a_silent_rack);
+}
+
 #[test]
 fn racks_of_any_shape_grant_what_the_rule_allows() {
     run_in_clusters(0..100, run_sized_in_racks);
@@ -277,6 +296,18 @@ fn copies_share_the_last_rack_and_part_again_when_another_returns() {
         cluster.run_until("parted", |it| it.slabs_within_a_rack() == 0 && is_settled(it));
         cluster.lose_rack(1);
     }
+}
+
+#[test]
+fn copies_come_to_rest_in_racks_that_cannot_keep_them_apart() {
+    run_in_clusters(0..8, |seed| {
+        let mut cluster = Cluster::in_any_racks(seed);
+        cluster.take_what_the_rule_allows(Sizing::Full);
+        (0..9000).for_each(|_| cluster.step());
+        let settled = cluster.last_holders.clone();
+        (0..4000).for_each(|_| cluster.step());
+        assert!(cluster.last_holders == settled, "copies still move: {:?}", cluster.books());
+    });
 }
 
 #[test]

@@ -96,6 +96,8 @@ pub(super) struct Layout {
     needs_standbys: bool,
     /// See [`Self::out_of_a_dead_end`].
     wishes_for_free_memory: bool,
+    /// See [`Self::parting_copies`].
+    parts_copies: bool,
     largest_bytes: i64,
     scale_bytes: f64,
 }
@@ -173,6 +175,7 @@ impl Layout {
             prospect: None,
             needs_standbys,
             wishes_for_free_memory: false,
+            parts_copies: false,
             largest_bytes: 0,
             scale_bytes: 1.0,
         }
@@ -182,6 +185,11 @@ impl Layout {
     /// So now a wish goes where only promises are in its way, which need no free memory to move. And any two lenders may pair.
     pub fn out_of_a_dead_end(self) -> Self {
         Self { wishes_for_free_memory: true, ..self }
+    }
+
+    /// A slab within one rack now lies as it should not, and wishes for free memory in another.
+    pub fn parting_copies(self) -> Self {
+        Self { parts_copies: true, ..self.out_of_a_dead_end() }
     }
 
     /// A round's wishes need fit only there, on the same lenders with more room. Its steps still have to fit here.
@@ -222,12 +230,13 @@ impl Layout {
         };
         let mut items: Vec<Item> = slabs.iter().enumerate().map(item).collect();
         rng.shuffle(&mut items);
-        let (mut sound, misplaced): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| self.is_sound(item.at));
+        let (mut sound, misplaced): (Vec<_>, Vec<_>) =
+            items.into_iter().partition(|&item| self.is_sound(item.at) && !self.is_to_be_parted(item));
         let misplaced_bytes: u64 = misplaced.iter().map(|item| item.bytes.unsigned_abs()).sum();
         let mut steps = Vec::new();
         let mut copies_left = COPIES_PER_ROUND;
         // Two wishes may fit only in each other's places. So some rounds stop at the first that does not fit, and the other slabs make way.
-        let has_one_wish = rng.bool();
+        let has_one_wish = rng.bool() || self.parts_copies;
         for item in misplaced.into_iter().take(SLABS_PER_ROUND) {
             if has_one_wish && wished.overflow_bytes() > 0 {
                 sound.push(item);
@@ -329,6 +338,10 @@ impl Layout {
         self.is_sound_pair(spot.copies) && (sound.count() == 2 || !self.needs_standbys)
     }
 
+    fn is_to_be_parted(&self, item: Item) -> bool {
+        self.parts_copies && self.share_a_rack(item.at.copies)
+    }
+
     /// Negative `bytes` take a slab away.
     fn add(&mut self, spot: Spot<usize>, bytes: i64) {
         for copy in spot.copies {
@@ -365,6 +378,7 @@ impl Layout {
             usable.retain(|&lender| {
                 self.is_sound_pair([partner, lender])
                     && from.is_none_or(|from| self.keeps_racks_apart(partner, [from, lender]))
+                    && !(self.parts_copies && self.share_a_rack([partner, lender]))
             });
         }
         rng.shuffle(&mut usable);
@@ -466,6 +480,9 @@ impl Layout {
         self.add(item.at, -item.bytes);
         let mut pairs = self.neighbours(item, rng);
         pairs.extend(self.is_sound_pair(item.at.copies).then_some(item.at.copies));
+        if self.is_to_be_parted(item) {
+            pairs.retain(|&pair| pair != item.at.copies && !self.is_dead_end(pair[1], item.bytes));
+        }
         let goal = self.cheapest(&pairs, item.bytes, Some(item.at.copies));
         self.add(goal.unwrap_or(item.at), item.bytes);
         goal

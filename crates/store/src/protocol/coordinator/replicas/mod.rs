@@ -316,11 +316,7 @@ impl Replicas {
         let is_plain = !self.is_rearranging && self.wanted == 2;
         if is_plain {
             self.leaving = self.copies.iter().copied().filter(|&peer| peers[peer].is_slow).collect();
-            if self.is_within_a_rack(peers)
-                && self.leaving.is_empty()
-                && !self.lacks_a_copy(peers)
-                && rack_rooms.most_bytes_outside(peers.rack(self.copies[0])) >= self.bytes
-            {
+            if self.leaving.is_empty() && self.has_room_to_part(rack_rooms, peers) {
                 self.leaving.push(self.copies[1]);
             }
         }

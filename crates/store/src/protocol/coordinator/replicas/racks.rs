@@ -12,23 +12,41 @@ use super::{HOPELESS_PULLS, Replicas};
 use crate::protocol::coordinator::peers::Peers;
 use crate::protocol::view::{Copies, Peer};
 
-/// For each rack, the most room that any one of its lenders has for a copy.
+/// The largest copy that any one lender of some racks could take.
+#[derive(Clone, Copy, Default)]
+struct Largest {
+    /// As things are.
+    unpromised_bytes: u64,
+    /// If all promises made way.
+    free_bytes: u64,
+}
+
+impl Largest {
+    fn or(self, other: Self) -> Self {
+        Self {
+            unpromised_bytes: self.unpromised_bytes.max(other.unpromised_bytes),
+            free_bytes: self.free_bytes.max(other.free_bytes),
+        }
+    }
+}
+
+/// The room in each rack.
 #[derive(Default)]
-pub(in crate::protocol::coordinator) struct RackRooms<'a>(BTreeMap<&'a str, u64>);
+pub(in crate::protocol::coordinator) struct RackRooms<'a>(BTreeMap<&'a str, Largest>);
 
 impl<'a> RackRooms<'a> {
     pub fn of(peers: &'a Peers) -> Self {
-        let mut racks = BTreeMap::new();
+        let mut racks = BTreeMap::<_, Largest>::new();
         for (_, lender) in peers.iter().filter(|(_, lender)| lender.takes_copies() && !lender.is_stranger) {
-            let most_bytes = racks.entry(lender.member.rack()).or_default();
-            *most_bytes = lender.room.bytes.max(*most_bytes);
+            let largest = racks.entry(lender.member.rack()).or_default();
+            *largest = largest.or(Largest { unpromised_bytes: lender.room.bytes, free_bytes: lender.room.free_bytes });
         }
         Self(racks)
     }
 
-    /// The largest copy that has room in another rack than this.
-    pub fn most_bytes_outside(&self, rack: &str) -> u64 {
-        self.0.iter().filter(|&(&other, _)| other != rack).map(|(_, &bytes)| bytes).max().unwrap_or(0)
+    fn outside(&self, rack: &str) -> Largest {
+        let others = self.0.iter().filter(|&(&other, _)| other != rack);
+        others.map(|(_, &largest)| largest).fold(Largest::default(), Largest::or)
     }
 }
 
@@ -65,8 +83,23 @@ impl Replicas {
         leaving_elsewhere.iter().all(|&copy| peers[copy].member.draining) && !is_room_elsewhere
     }
 
+    /// Whether it is within one rack, and another has room for a copy.
+    pub(super) fn has_room_to_part(&self, rooms: &RackRooms<'_>, peers: &Peers) -> bool {
+        self.room_to_part(rooms, peers).is_some_and(|room| room.unpromised_bytes >= self.bytes)
+    }
+
+    /// Whether it is within one rack, and another has the memory for a copy only if promises make way.
+    pub fn needs_room_to_part(&self, rooms: &RackRooms<'_>, peers: &Peers) -> bool {
+        self.room_to_part(rooms, peers)
+            .is_some_and(|room| room.unpromised_bytes < self.bytes && room.free_bytes >= self.bytes)
+    }
+
+    fn room_to_part(&self, rooms: &RackRooms<'_>, peers: &Peers) -> Option<Largest> {
+        (self.is_within_a_rack(peers) && !self.lacks_a_copy(peers)).then(|| rooms.outside(peers.rack(self.copies[0])))
+    }
+
     /// Whether it has two copies, and they share a rack.
-    pub(super) fn is_within_a_rack(&self, peers: &Peers) -> bool {
+    pub fn is_within_a_rack(&self, peers: &Peers) -> bool {
         matches!(self.copies[..], [one, other] if peers.share_a_rack(one, other))
     }
 }
