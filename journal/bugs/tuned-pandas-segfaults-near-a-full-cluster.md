@@ -19,3 +19,4 @@
 - **Test:** `tests/numpy/check --tuned FOLDER short_of_memory`, which runs 13 operations with 25 amounts of memory. An earlier form, with ten, showed over 30 crashes without the fix. It needs the real packages, so it is part of the soak.
 - **Cost:** one allocation that is never touched for each part, and a test after each growth.
 - **What is left:** another job can take the room between our trial and the wheel's kernel, which then crashes as the wheel would. A table whose keys and values are one block can need up to 16 MiB more than the wheel's while it grows, and then raises `MemoryError`.
+  So can a merge that has given up its parts: one of three first answered with 128 MiB left, and the wheel with 104. We have not found why. The test allows 24 MiB for both.
