@@ -35,6 +35,8 @@ Its mode is that of a small forked child, which the runtime already knew. When i
 
 - That the limit on data would behave as the one on addresses. The reservation does not count as data, so a step under `ulimit -d` stayed local. `limits_on_memory_count_the_programs_own` caught it.
 - That nothing but the budget read the process slots. `farside status` named the newest step by them; a test caught that too.
+- That `fork` always resets the lock on the list of streams, which our handler takes. It does so only in a process that has had a second thread, as every process with the runtime used to. So a forked child's second thread hung in `fopen`.
+  An expected failure that could no longer check showed it, after the change had landed. The test is `a_small_steps_forked_child_can_open_a_stream_on_another_thread`.
 - That this would cure Chromium. It reserves gigabytes at once, and so has our threads all the same. It also took [hiding them](bugs/rust-program-loses-its-time-zone.md).
 
 ## The placeholders stay, for a start only

@@ -64,6 +64,8 @@ static void *outlive_main(void *main_thread) {
   return NULL;
 }
 
+static void *open_stream(void *unused) { return fopen("/dev/null", "r"); }
+
 static void on_signal(int signal) {}
 
 // Forks, maps, opens files and sets handlers until the end, and returns how often that has failed.
@@ -128,6 +130,8 @@ int main(int count, char **deeds) {
     } else if (IS("fork")) {
       int status;
       if (fork()) return wait(&status) < 0 || status;
+    } else if (IS("stream_on_a_thread")) {
+      if (pthread_create(threads, NULL, open_stream, NULL) || pthread_join(threads[0], &result) || !result) return 3;
     } else if (IS("count")) {
       printf("%ld threads\n", threads_in_kernel());
     } else if (IS("close_all")) {

@@ -95,6 +95,7 @@ pub(crate) fn watch() -> io::Result<()> {
     }
     extern "C" fn after_in_child() {
         in_child();
+        streams::reset();
         crate::job::allow_worker();
     }
     IS_DIVERTED.store(diversion::wrap(c"_Fork", (fork_and_serve as *const ()).addr()), Relaxed);

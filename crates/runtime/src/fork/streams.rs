@@ -46,6 +46,7 @@ const LOCK_BYTES: usize = 16;
 unsafe extern "C" {
     fn _IO_list_lock();
     fn _IO_list_unlock();
+    fn _IO_list_resetlock();
     fn _IO_iter_begin() -> *mut FILE;
     fn _IO_iter_next(stream: *mut FILE) -> *mut FILE;
 }
@@ -53,7 +54,7 @@ unsafe extern "C" {
 /// Used only under the list's lock.
 static HELD: Mutex<Vec<Wire>> = Mutex::new(Vec::new());
 
-/// Locks the list of streams, as `fork` is about to, and keeps every stream mapped, and the list of [handlers](super::handlers). In the child `fork` unlocks it.
+/// Locks the list of streams, as `fork` is about to, and keeps every stream mapped, and the list of [handlers](super::handlers).
 pub(super) fn hold() {
     // SAFETY: the lock is recursive, and the streams on the list stay there while it is held.
     Thread::current().inside(|| unsafe {
@@ -71,6 +72,12 @@ pub(super) fn hold() {
         // A child has its parent's wires here, which are not its own to drop.
         std::mem::forget(std::mem::replace(&mut *HELD.lock().unwrap_or_else(PoisonError::into_inner), wires));
     });
+}
+
+/// Undoes `hold`, in the child. `fork` does that itself only if the parent has ever had a second thread, which a dormant step may not.
+pub(super) fn reset() {
+    // SAFETY: there is only this thread.
+    unsafe { _IO_list_resetlock() };
 }
 
 /// Undoes `hold`, in the parent.

@@ -52,6 +52,11 @@ fn a_step_that_has_threads_gets_far_memory() {
 }
 
 #[test]
+fn a_small_steps_forked_child_can_open_a_stream_on_another_thread() {
+    assert_far_after(&["fork stream_on_a_thread fill"]);
+}
+
+#[test]
 fn a_steps_other_threads_go_on_while_it_gets_far_memory() {
     assert_far_after(&["fill_beside_a_busy_thread"; 5]);
 }
