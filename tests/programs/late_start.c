@@ -116,7 +116,7 @@ int main(int count, char **deeds) {
       usleep(10000);
       long far = (long)fill((void *)24);
       is_over = 1;
-      printf("%ld far\n", far && !pthread_join(threads[0], &result) && !result);
+      printf("%d far\n", far && !pthread_join(threads[0], &result) && !result);
     } else if (IS("fill_after_main")) {
       pthread_create(threads, NULL, outlive_main, (void *)pthread_self());
       pthread_exit(NULL);
