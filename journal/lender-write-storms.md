@@ -19,3 +19,19 @@ Reading the code for this showed four more faults of the kind, which went with i
 - **Replies could displace writes.** Writes took 120 of 128 MiB, and each reader with a full socket 320 KiB. Now writes take 96. When buffers are short such a reader holds about 40 KiB, and readers are closed first.
 - **A relay was closed if no relay had moved for a second,** though their tails might only have postponed them. Relays now leave a third of the room, which rules out a circle, and one that waits for its tail has ten seconds.
 - **Jobs took late reads to the other copy** 711 times in a minute of forty jobs, and each time threw away what had come. They no longer do if that copy's lender says that it is slow too.
+
+## Measured
+
+Three lenders of one thread, each behind `tbf` at 300 Mbit/s both ways, which allows 53 MiB/s of rewriting. Jobs of 16 threads. All ran on four cores of a very busy machine, once each.
+
+| Jobs | Before, MiB/s | Now | Connections that lenders closed | Lenders taken for lost |
+|---|---|---|---|---|
+| 4, in the clear | 47, on eight cores | 51 | not counted | not counted |
+| 10, in the clear | 6, on eight cores | 48 and 54 | 0, in the second run | 0, in the second run |
+| 40, with TLS | not run | 46 | 2 | 14, all in the last 10 s |
+
+The forty were stopped while the others filled their heaps, and 70 more connections were closed by the end of the first 10 s. We take those for the stopped jobs' writes. Each job rewrote at least 23 MiB in 40 s, but some had 10 s with none.
+The load average passed 600 when the 14 were lost, so the lenders may have had no core. That was not shown.
+
+[The soak's writers](../tests/networks/writers) got 78 and 82 MiB/s with 4 and 10 jobs, at 500 Mbit/s with TLS, and lost no connection and no lender. **Its forty jobs had not ended after twelve minutes,** where the links need five.
+Their 640 OpenMP threads shared those four cores with other work, and the run was stopped without a trace. It must be repeated on free cores.

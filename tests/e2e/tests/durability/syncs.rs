@@ -166,10 +166,14 @@ fn a_forked_childs_sync_outlasts_its_timeout_while_a_slow_repair_moves() {
     let program = Program::compile("syncs/noise.c", &[]).far;
     let mut job = cluster.run(&["--local-memory=48MiB", "--unreachable-timeout=5s"], program).start();
     assert_eq!(sync(&mut job).0, "saved");
-    cluster.add_lender_with(&["--capacity=256MiB", "--bandwidth=4MiB/s"]);
+    let slow = cluster.add_lender_with(&["--capacity=256MiB", "--bandwidth=512KiB/s"]);
     cluster.kill(0);
-    assert_eq!(sync(&mut job).0, "saved", "{}", job.stderr());
-    job.finish().success();
+    job.send_line("");
+    // Each slab takes longer than the timeout, and all of them would take minutes.
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    cluster.add_lender();
+    cluster.kill(slow);
+    assert_eq!(job.finish().success(), "saved\nsaved\n");
 }
 
 #[test]
