@@ -39,6 +39,8 @@ macro_rules! family {
         pub(crate) fn prepare() {
             $($($name::is_passed_on();)*)*
             crate::allocation::perturbation::prepare();
+            // The search would clear the program's `dlerror` later.
+            is_the_programs();
         }
     };
     (@row $function:ident $arguments:tt $result:ty, $register:literal, $caller:ident, $ours:expr,
