@@ -4,12 +4,8 @@ kind: Job
 metadata:
   name: nightly
 spec:
+  # With a podFailurePolicy, a pod on a dead node would not be retried until somebody removes that node.
   backoffLimit: 3
-  podFailurePolicy:
-    rules:
-      # The same pod would fail in the same way.
-      - action: FailJob
-        onExitCodes: {operator: In, values: [71, 78]}
   template:
     spec:
       restartPolicy: Never
@@ -28,7 +24,8 @@ spec:
       containers:
         - name: job
           image: nightly
-          command: [farside, run, --name=nightly, --owner=analytics, --local-memory=auto, --]
+          # A retry ends the pod before it, and takes its far memory. So give each Job a name of its own here.
+          command: [farside, run, --name=nightly, --replaces=nightly, --owner=analytics, --local-memory=auto, --]
           args: [python3, job.py]
           envFrom:
             - configMapRef: {name: farside}

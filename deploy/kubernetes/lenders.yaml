@@ -14,7 +14,8 @@ spec:
       labels: {app: farside-lender}
     spec:
       nodeSelector: {farside/lends: "true"}
-      # A week. A lender outstays its --stop-timeout only while it may have the last copy of a job's data.
+      # A week. It does not cover `kubectl drain` or an eviction: see the guide.
+      # A lender outstays its --stop-timeout only while it may have the last copy of a job's data.
       terminationGracePeriodSeconds: 604800
       automountServiceAccountToken: false
       # These would be variables that begin with FARSIDE_, of which `farside` warns.
@@ -45,6 +46,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
             - name: NODE_NAME
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # The lender's --rack. From Kubernetes 1.35 on, a pod gets this label from its node, which must have it.
+            # - name: FARSIDE_RACK
+            #   valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
             - {name: data, containerPort: 7400}
             - {name: metrics, containerPort: 7401}

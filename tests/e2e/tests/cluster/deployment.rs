@@ -200,9 +200,16 @@ fn the_guide_backs_etcd_up_and_restores_it() {
         let [save, stop, restore] = &Members::examples("Backing it up and restoring it")[..] else { panic!() };
         members.follow(0, save);
         members.farside("quota bob 1GiB").success();
-        for lines in [stop, restore] {
-            (0..3).for_each(|member| members.follow(member, lines));
-        }
+        (0..3).for_each(|member| members.follow(member, stop));
+
+        // A restore that fails leaves the old data where it is.
+        members.on_member(0, "mv backup.db aside.db").success();
+        let steps = restore.iter().take_while(|line| !line.starts_with("chown"));
+        let failures = steps.filter(|line| members.on_member(0, line).finish().status != 0).count();
+        assert_eq!(failures, 1);
+        members.on_member(0, "test -s /var/lib/etcd/default/member/snap/db; mv aside.db backup.db").success();
+
+        (0..3).for_each(|member| members.follow(member, restore));
         (0..3).for_each(|member| members.await_health(member));
         let quotas = members.farside("quota").success();
         assert!(quotas.contains("alice") && !quotas.contains("bob"), "{quotas}");
@@ -236,6 +243,8 @@ fn the_guide_cures_a_full_etcd() {
 fn the_guide_changes_the_certificates() {
     Members::start([17, 18, 19]).beside_jobs(|members| {
         members.shell("farside", "cp -r /etc/etcd old").success();
+        // Such a file may have lost its last newline on its way.
+        members.shell("farside", "truncate -s -1 config/*/authority.pem").success();
         for round in Members::examples("Changing the certificates") {
             (0..3).for_each(|member| members.follow(member, &round));
             members.farside("quota").success();
@@ -296,6 +305,26 @@ fn the_shipped_files_let_a_lender_with_a_last_copy_stay() {
     let pods = read("kubernetes/lenders.yaml");
     let grace = pods.lines().find_map(|line| line.trim().strip_prefix("terminationGracePeriodSeconds: ")).unwrap();
     assert!(grace.parse::<u64>().unwrap() >= 24 * 3600);
+}
+
+#[test]
+fn the_retry_of_a_killed_pod_needs_no_room_for_two_heaps() {
+    const CONTAINER: [&str; 4] = ["--pid", "--fork", "--kill-child", "--mount-proc"];
+    if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return farside_e2e::skip("this machine forbids `unshare --pid`");
+    }
+    let manifest = std::fs::read_to_string(root().join("deploy/kubernetes/job.yaml")).unwrap();
+    let words = manifest.lines().find_map(|line| line.trim().strip_prefix("command: [")?.strip_suffix(']')).unwrap();
+    let words = words.replace("=auto", "=48MiB");
+    let (cluster, ledger) = (farside_e2e::Cluster::start(2, "128MiB"), Program::compile("cluster/ledger.c", &[]));
+    let start_pod = || {
+        let mut pod =
+            Ledger::from(cluster.command("unshare").args(CONTAINER).args(words.split(", ")).arg(&ledger.far).start());
+        pod.run(&["allocate 96", "write", "check"]);
+        pod
+    };
+    start_pod().process.signal(Signal::KILL);
+    start_pod();
 }
 
 #[test]
