@@ -1,11 +1,11 @@
 # `farside status --json` called data safe that it had not seen
 
-**Status:** mended.
+**Status:** mended. Its comparison of sizes has since been [redesigned](../risks-count-lost-hosts.md).
 
 - **Found by:** a test from outside.
 - **How it showed:** one of two lenders died, and `under_replicated_bytes` was 160 MiB. The other was paused, and the figure fell to 0. Scripts wait for that 0 before they restart the next lender.
 - **Cause:** the sum covered the slabs that answering lenders know of. One whose copies and standbys are all silent is in no report. `farside doctor` and a lender's `/ready` had the same sum.
-- **Fix:** [one judgement](../../crates/cluster/src/risks.rs) for all three. If no lender answers, the sums are `null`. A job's agent lists the size of the job's slabs with its other figures.
+- **Fix:** [one judgement](../../crates/cluster/src/risks/judgement.rs) for all three. If no lender answers, the sums are `null`. A job's agent lists the size of the job's slabs with its other figures.
   While two hosts are silent, or fewer than two answer, whatever is missing from that size counts as having no copy in reach.
 - **Test:** `tests/e2e/tests/cluster/unseen_data.rs`. Three were seen to fail without the fix; the fourth holds the case that the first option below would break.
 

@@ -13,7 +13,7 @@ use crate::directory::JobRecord;
 use farside_wire::{JobId, Secret};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
-use crate::bridge::{self, QUESTION};
+use crate::bridge::{self, QUESTION, Sizes};
 
 /// The longest time between calls, and the longest that a running agent may take to hang up.
 const LONGEST_PERIOD: Duration = Duration::from_secs(5);
@@ -65,14 +65,15 @@ pub fn is_of_an_earlier_boot(job: &JobRecord) -> bool {
         && job.process_space.as_deref().is_some_and(is_of_another_boot)
 }
 
-/// Asks a job's agent for the present size of the job's slabs, counting one copy: without those that it is asking for, and with them.
-pub fn ask_sizes(job: &JobRecord, secret: &Secret) -> Option<[u64; 2]> {
+/// Asks a job's agent for the present size of the job's slabs, counting one copy.
+pub fn ask_sizes(job: &JobRecord, secret: &Secret) -> Option<Sizes> {
     let mut answer = [[0; size_of::<u64>()]; 2];
     dial(job.agent_address?, &bridge::size_question(job.id, secret))
         .ok()?
         .read_exact(answer.as_flattened_mut())
         .ok()?;
-    Some(answer.map(u64::from_le_bytes))
+    let [granted_bytes, requested_bytes] = answer.map(u64::from_le_bytes);
+    Some(Sizes { granted_bytes, requested_bytes })
 }
 
 /// For calls to one agent, again and again. It holds on to one that is left waiting, as each new one would stay in the agent's queue.
@@ -186,8 +187,12 @@ mod tests {
     #[test]
     fn a_running_agent_shows_that_its_own_job_lives_and_no_other() {
         let secret = farside_wire::Secret::from_bytes(b"secret");
-        let bridge =
-            bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new), job_state: <_>::default() };
+        let bridge = bridge::Bridge {
+            job: JobId(1),
+            secret,
+            members: std::sync::Arc::new(Vec::new),
+            sizes: std::sync::Arc::new(|| None),
+        };
         let listener = listen(([127, 0, 0, 1], 1).into()).unwrap();
         let address = listener.local_addr().unwrap();
         bridge.serve(listener).unwrap();
@@ -214,8 +219,12 @@ mod tests {
         assert!(outcome(address) == Presence::Unknown);
 
         let secret = farside_wire::Secret::from_bytes(b"secret");
-        let bridge =
-            bridge::Bridge { job: JobId(1), secret, members: std::sync::Arc::new(Vec::new), job_state: <_>::default() };
+        let bridge = bridge::Bridge {
+            job: JobId(1),
+            secret,
+            members: std::sync::Arc::new(Vec::new),
+            sizes: std::sync::Arc::new(|| None),
+        };
         let listener = listen(([127, 0, 0, 1], 1).into()).unwrap();
         let address = listener.local_addr().unwrap();
         bridge.serve(listener).unwrap();

@@ -29,6 +29,8 @@ fn job(id: u64) -> JobRecord {
         reserved_bytes: 0,
         submitted_at: 0,
         is_waiting: false,
+        awaits_predecessor: false,
+        unused_lenders: std::collections::BTreeSet::new(),
         place: None,
         stands_aside: false,
         far_bytes: None,

@@ -49,7 +49,7 @@ pub use reader::{Reader, list_members, visit};
 pub use repair::gossip::ask;
 pub use repair::reach::unreached;
 use repair::{gossip, rounds};
-pub use report::{CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};
+pub use report::{AccountReport, CopyReport, Counters, Report, appeal, forfeit, hold, hold_instead, query, reclaim};
 pub use serve::buffers::{LEAST_BUFFER_BYTES, USUAL_BUFFER_BYTES};
 pub use serve::credits;
 use serve::worker;

@@ -73,7 +73,7 @@ pub fn run(options: &Options) -> Result<()> {
 
 fn find(wanted: &str, directory: &Directory) -> Result<JobRecord> {
     let mut jobs = directory.jobs().map_err(cluster::with_cure)?.leased;
-    jobs.retain(|job| !job.is_waiting && (job.name == wanted || job.id.to_string() == wanted));
+    jobs.retain(|job| job.has_started() && (job.name == wanted || job.id.to_string() == wanted));
     if jobs.len() > 1 {
         let ids = Vec::from_iter(jobs.iter().map(|job| format!("{} ({})", job.id, job.owner)));
         bail!("several jobs are called {wanted}. Give one's id: {}", ids.join(", "));

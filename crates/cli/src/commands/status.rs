@@ -173,7 +173,8 @@ impl Status {
             are_risks_known: risks.is_some(),
             under_replicated_bytes: risks.map_or(all_bytes, |it| it.under_replicated_bytes),
             no_standby_bytes: risks.map_or(all_bytes, |it| it.no_standby_bytes),
-            same_host_bytes,
+            // Such slabs are under-replicated too, unless a second look has shown that they were only being fenced.
+            same_host_bytes: risks.map_or(same_host_bytes, |it| it.under_replicated_bytes.min(same_host_bytes)),
             same_rack_bytes: risks.map(|_| same_rack_bytes),
             survives: tolerance.survives,
             rack_warning: tolerance.survives.and(tolerance.weakness.clone()),
@@ -234,9 +235,9 @@ impl JobStatus {
         let slabs: BTreeMap<_, _> = copies.clone().map(|copy| ((copy.job, copy.slab), copy.bytes)).collect();
         Self {
             id: job.id.to_string(),
+            state: if job.has_started() { "running" } else { "waiting" },
             name: job.name,
             owner: job.owner,
-            state: if job.is_waiting { "waiting" } else { "running" },
             age_seconds: host::unix_seconds().saturating_sub(job.submitted_at),
             program: job.program,
             host: job.host,

@@ -2,17 +2,17 @@
 //!
 //! The roster forgets a lender when another takes its address. This list keeps it until someone has seen that nothing was lost with it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, Txn, TxnOp};
-use farside_wire::LenderId;
+use farside_wire::{LenderId, Member};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::connection::Connection;
 use super::mirror::Mirror;
-use super::records::{self, Entries, HOLDERS};
+use super::records::{self, Entries, HOLDERS, Lenders};
 use super::signed;
 
 /// How long the note lasts that a lender is struck off. By it the others tell that from a loss of etcd's data.
@@ -30,7 +30,36 @@ pub(crate) fn parse(entries: &Entries) -> BTreeMap<LenderId, String> {
         .collect()
 }
 
-/// A lender's memory of the list. The dead cannot write their own entries again.
+/// What the directory says of the lenders at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct LenderLists {
+    /// Every lender that has joined and has neither left in good order nor been replaced.
+    pub roster: Vec<Member>,
+    /// The host of each lender that is not struck off.
+    pub holders: BTreeMap<LenderId, String>,
+    /// Those on either list that hold their leases.
+    pub leased: BTreeSet<LenderId>,
+}
+
+impl LenderLists {
+    pub(crate) fn parse(entries: &Entries) -> Self {
+        let roster = Lenders::parse(entries).roster.into_iter().map(|record| record.member).collect();
+        let mut lists = Self { roster, holders: parse(entries), leased: BTreeSet::new() };
+        lists.leased = lists.all().filter(|&lender| entries.contains_key(&records::alive_key(lender))).collect();
+        lists
+    }
+
+    /// Those on either list that hold no lease.
+    pub fn absent(&self) -> BTreeSet<LenderId> {
+        self.all().filter(|lender| !self.leased.contains(lender)).collect()
+    }
+
+    fn all(&self) -> impl Iterator<Item = LenderId> {
+        self.roster.iter().map(|member| member.id).chain(self.holders.keys().copied())
+    }
+}
+
+/// A lender's or an agent's memory of the list. The dead cannot write their own entries again.
 pub struct HolderKeeper {
     runtime: Handle,
     connection: Connection,
@@ -43,6 +72,17 @@ pub struct HolderKeeper {
 impl HolderKeeper {
     pub(crate) fn new(runtime: Handle, connection: Connection, mirror: Mirror) -> Self {
         Self { runtime, connection, mirror, known: HashMap::new(), restoring: None }
+    }
+
+    /// The lists as etcd last had them, or `None` while that is out of reach.
+    pub(crate) fn lists(&self) -> Option<LenderLists> {
+        self.mirror.borrow().as_ref().map(LenderLists::parse)
+    }
+
+    /// Keeps only what etcd has from now on.
+    pub(crate) fn forget(&mut self) {
+        self.known.clear();
+        self.mirror.mark_changed();
     }
 
     /// Remembers the list, and writes back what etcd has lost of it. It does not block.

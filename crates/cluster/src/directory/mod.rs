@@ -38,7 +38,8 @@ pub use connection::{Cluster, Error, Pem, Tls};
 use exits::{EXIT_NOTICE_TIME, announce_exit};
 pub use history::EndedJob;
 use holders::Holder;
-pub use holders::HolderKeeper;
+pub(crate) use holders::STRIKE_NOTICE_TIME;
+pub use holders::{HolderKeeper, LenderLists};
 pub use lease::{LEASE_TIME, Registration, SETTLING_TIME};
 pub use local::LocalEtcd;
 pub use members::{MemberWatch, Standing};
@@ -113,12 +114,17 @@ impl Directory {
         Ok(holders::parse(&records::entries(&self.connection.secret, &self.get(records::HOLDERS)?)))
     }
 
+    /// The roster, the holders and their leases, all of one moment.
+    pub fn lender_lists(&self) -> Result<LenderLists, Error> {
+        Ok(LenderLists::parse(&records::entries(&self.connection.secret, &self.get(records::LENDERS)?)))
+    }
+
     /// Notes that no data depends on a lender. If it lives and lends, it puts itself back among the [holders](Self::holders).
     pub fn strike_off(&self, lender: LenderId) -> Result<(), Error> {
         self.put(&records::holder_key(lender), &records::encode(&Holder::None), Some(holders::STRIKE_NOTICE_TIME))
     }
 
-    /// For a lender, which keeps the list of [holders](Self::holders) through a loss of etcd's data.
+    /// For a lender or an agent, which keeps the list of [holders](Self::holders) through a loss of etcd's data.
     pub fn holder_keeper(&self, members: &MemberWatch) -> HolderKeeper {
         HolderKeeper::new(self.runtime.handle().clone(), self.connection.clone(), members.mirror())
     }

@@ -117,6 +117,12 @@ pub struct JobRecord {
     pub stands_aside: bool,
     /// Its `--replaces`.
     pub replaces: Option<String>,
+    /// Its program has not started, as the job that it replaces may still run.
+    #[serde(default)]
+    pub awaits_predecessor: bool,
+    /// Lenders without a lease that it does without: it began while they were away, or has had two copies of everything elsewhere since.
+    #[serde(default)]
+    pub unused_lenders: BTreeSet<LenderId>,
     /// The size of all its slabs, counting one copy, as of its agent's last look. `None` before the first.
     pub far_bytes: Option<u64>,
     /// What it has lately done. `None` if it has not answered, as when it is stopped.
@@ -139,6 +145,11 @@ pub struct JobRecord {
 }
 
 impl JobRecord {
+    /// Whether it waits neither for its reservation nor for the job that it replaces.
+    pub fn has_started(&self) -> bool {
+        !self.is_waiting && !self.awaits_predecessor
+    }
+
     /// What the entry says of unseen processes.
     pub fn claim(&self) -> Claim {
         Claim { generation: self.generation, has_unseen_processes: self.has_unseen_processes }

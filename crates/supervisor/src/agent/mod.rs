@@ -54,9 +54,10 @@ use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
 use farside_cluster::admission::listing::Listing;
 use farside_cluster::admission::{self, Turn, Waiter};
 
-use farside_cluster::bridge::Bridge;
+use farside_cluster::bridge::{Bridge, Sizes};
 use farside_cluster::reruns::permit::Terms;
 use farside_cluster::reruns::witnesses;
+use farside_cluster::risks::unused_lenders;
 use farside_cluster::transient::{is_transient, transient};
 use farside_cluster::values::show_size;
 use farside_cluster::{cluster, host, liveness_probe};
@@ -375,11 +376,13 @@ impl Agent {
         let members = admission::settled_members(&self.directory).map_err(cluster::with_cure)?;
         reach::check(&members, &self.request.settings.secret)?;
         self.audience.set_members(members.clone());
-        self.listen(&members, None);
+        self.listen(&members, None, Some(Sizes::default()));
         let (Request { record, settings, earlier_reruns, .. }, directory) = (&mut self.request, &*self.directory);
         admission::check(record, directory)?;
         record.witnesses = witnesses::choose(&members, &[], &permit::own_hosts(), &mut fastrand::Rng::new());
         record.has_unseen_processes = unseen::is_in_inner_job();
+        record.unused_lenders = directory.lender_lists().map_err(cluster::with_cure)?.absent();
+        record.unused_lenders.retain(|&lender| members.iter().all(|member| member.id != lender));
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));
         if record.replaces.is_some() {
@@ -408,7 +411,10 @@ impl Agent {
         let say = |line| _ = link.send(&Verdict::Waiting(line));
         let began = Instant::now();
         let pause = |time| {
-            listing.edit(|record| record.stands_aside = began.elapsed() >= admission::STANDING_ASIDE_AFTER);
+            listing.edit(|record| {
+                record.awaits_predecessor = true;
+                record.stands_aside = began.elapsed() >= admission::STANDING_ASIDE_AFTER;
+            });
             ensure!(!has_ended(process, Some(time)), replacing::GONE);
             if deadline.is_some_and(|deadline| Instant::now() >= deadline + fencing::ENDING_TIME) {
                 return Err(transient(
@@ -418,7 +424,7 @@ impl Agent {
             vigil.check()
         };
         replacing::fence(replaced, record, (&self.directory, &settings.secret), pause, say)?;
-        listing.edit(|record| record.stands_aside = false);
+        listing.edit(|record| (record.awaits_predecessor, record.stands_aside) = (false, false));
         for old in replaced {
             self.freer.free_heap(old.id, &self.audience.members());
         }
@@ -438,7 +444,9 @@ impl Agent {
     fn take_over(&mut self, pages: &mut Pages) -> Listing {
         // The address was good once, and the job matters more than its metrics.
         let _ = self.open_metrics(true);
-        self.listen(&self.audience.members(), pages.take(Key::Port).and_then(|((), mut files)| files.next()));
+        self.listen(&self.audience.members(), pages.take(Key::Port).and_then(|((), mut files)| files.next()), None);
+        // They may have come and gone since the admission.
+        self.request.record.unused_lenders.clear();
         let listing = Listing::new(self.directory.resume_job(&self.request.record));
         self.is_listed = self.request.record.is_waiting;
         if !self.request.record.is_waiting {
@@ -453,14 +461,14 @@ impl Agent {
         Ok(())
     }
 
-    /// A job that may not listen runs all the same.
-    fn listen(&mut self, members: &[Member], inherited: Option<OwnedFd>) {
-        let listed = self.audience.clone();
+    /// A job that may not listen runs all the same. It is said to have the `early_sizes` until this agent serves it.
+    fn listen(&mut self, members: &[Member], inherited: Option<OwnedFd>, early_sizes: Option<Sizes>) {
+        let (listed, job_state) = (self.audience.clone(), Arc::clone(&self.job_state));
         let bridge = Bridge {
             job: self.request.record.id,
             secret: self.request.settings.secret.clone(),
             members: Arc::new(move || listed.members()),
-            job_state: Arc::clone(&self.job_state),
+            sizes: Arc::new(move || job_state.get().map(|&state| state.into()).or(early_sizes)),
         };
         let open = || members.iter().find_map(|it| liveness_probe::listen(it.address).ok());
         let Some(port) = inherited.map(TcpListener::from).or_else(open) else { return };
@@ -540,6 +548,8 @@ impl Agent {
         let (job_state, watch) = (tree.job_state(), self.watch.clone());
         listing.publish_activity(job_state, self.watch.scraper(), move || watch.step(job_state));
         let (mut members, audience) = (self.directory.watch_members(self.audience.listed()), self.audience.clone());
+        let secret = self.request.settings.secret.clone();
+        unused_lenders::keep_listed(listing.clone(), job_state, Arc::clone(&self.directory), &members, secret);
         let permit = self.permit.clone().expect("a job that was admitted has a permit");
         thread::spawn(move || {
             loop {

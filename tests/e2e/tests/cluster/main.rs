@@ -3,6 +3,7 @@
 mod cut_off_from_etcd;
 mod deployment;
 mod etcd_lists;
+mod false_alarms;
 mod fleet;
 mod giving_back;
 mod hosts;

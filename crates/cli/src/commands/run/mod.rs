@@ -259,6 +259,8 @@ pub fn run(options: Options) -> Result<Infallible> {
         is_waiting: reserved_bytes > 0,
         place: None,
         stands_aside: false,
+        awaits_predecessor: false,
+        unused_lenders: std::collections::BTreeSet::new(),
         far_bytes: None,
         activity: None,
         max_local_memory_bytes: options.local_memory_max,
