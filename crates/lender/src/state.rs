@@ -92,6 +92,8 @@ pub(crate) struct State {
     /// How many threads are probing other lenders.
     pub probes: AtomicU64,
     pub is_stopping: AtomicBool,
+    /// It is about to leave, so no other lender may count on its copies.
+    pub is_going: AtomicBool,
 }
 
 /// One worker's counts, on cache lines of their own.
@@ -169,6 +171,7 @@ impl State {
             pulls: PullQueues::default(),
             probes: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
+            is_going: AtomicBool::new(false),
             absentees: Mutex::default(),
             gossip: Mutex::default(),
             heard_orders: Mutex::default(),

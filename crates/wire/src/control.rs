@@ -221,6 +221,8 @@ pub enum Command {
     FindSlow(bool),
     /// The slabs with these [serial numbers](SlabId::serial) are gone for good, wherever they were. It is answered as a ping.
     Release(Vec<Range<u64>>),
+    /// Tells a lender that is stopping that an allocation waits for its successor. It is answered as a ping.
+    AwaitSuccessor,
 }
 
 /// What a lender has of a slab on which it has acted without the job.

@@ -227,12 +227,11 @@ fn partners_of(lender: LenderId, members: &[Member]) -> BTreeSet<LenderId> {
 }
 
 /// The size of the copies in a lender's `own` stock that may be the last of their slabs, by the stocks of the `others` that answered.
-///
-/// Lenders that are out of time do not count. So two that stop at once, each out of time before it asks, never rely on each other.
-pub fn last_copy_bytes(own: &Stock, others: &[&Stock]) -> u64 {
+/// Only the copies of a lender that `counts` can take their place.
+pub fn last_copy_bytes(own: &Stock, others: &[&Stock], counts: impl Fn(&Stock) -> bool) -> u64 {
     let released = released(others.iter().copied().chain([own]));
     let mut newest = BTreeMap::new();
-    for copy in others.iter().filter(|stock| !stock.is_out_of_time()).flat_map(|stock| &stock.copies) {
+    for copy in others.iter().filter(|stock| counts(stock)).flat_map(|stock| &stock.copies) {
         let epoch = newest.entry(copy.slab).or_insert(None);
         *epoch = (copy.condition.is_complete() && !copy.is_doomed).then_some(copy.epoch).max(*epoch);
     }

@@ -199,6 +199,8 @@ pub struct Ledger<M> {
     pub shed_connections: AtomicU64,
     /// It has to be rid of all that it holds.
     pub is_draining: bool,
+    /// A job has said that it [waits](Command::AwaitSuccessor) for this lender to make way. Whoever acts on that takes it back.
+    pub is_successor_awaited: bool,
     /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
     pub max_notes_bytes: usize,
     notes_bytes: Arc<AtomicUsize>,
@@ -227,6 +229,7 @@ impl<M> Ledger<M> {
             arrived_bytes: AtomicU64::new(0),
             shed_connections: AtomicU64::new(0),
             is_draining: false,
+            is_successor_awaited: false,
             max_notes_bytes: usize::MAX,
             notes_bytes: Arc::default(),
         }
@@ -394,6 +397,10 @@ impl<M> Ledger<M> {
             Command::Hold { bytes: 1.. } | Command::HoldInstead { .. } if is_locked_out => Outcome::NotHeld,
             Command::Pull(pull) if is_locked_out && !matches!(pull.claim, Claim::Repair(_)) => {
                 Outcome::NoRoomToPull(pull.slab, pull.epoch)
+            }
+            Command::AwaitSuccessor => {
+                self.is_successor_awaited = true;
+                Outcome::Pong
             }
             Command::Appeal(help) => {
                 let others = self.accounts.iter_mut().filter(|(other, it)| **other != job && it.has_slabs());

@@ -40,7 +40,11 @@ pub(crate) fn spawn(state: Arc<State>) -> io::Result<JoinHandle<()>> {
 /// Runs a repair request at this lender. Only a question has an answer.
 pub(crate) fn run_here(state: &Arc<State>, repair_request: RepairRequest) -> Option<Stock> {
     if matches!(repair_request.task, Task::TakeStock) {
-        return Some(state.ledger.read().stock(repair_request.job));
+        let mut stock = state.ledger.read().stock(repair_request.job);
+        if state.is_going.load(Ordering::SeqCst) {
+            stock.copies.iter_mut().for_each(|copy| copy.is_doomed = true);
+        }
+        return Some(stock);
     }
     let clone = state.ledger.write().run_repair_request(repair_request, |bytes| state.allocate(bytes));
     if let Some((order, copy)) = clone {
@@ -84,7 +88,27 @@ fn run(state: &Arc<State>) {
 }
 
 /// The size of the copies here that may be the last of their slabs, for all that the `members` in reach can tell.
+/// If that is 0, no other lender counts on them from now on.
+///
+/// **Invariant:** a lender says that it is going before it last asks the others. So of two that go at once, one sees the other go.
+///
+/// Lenders that are out of time do not count, so that all stay if all are stopped. But a job whose allocation waits needs their successors.
 pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
+    /// Those that try in the same moment all fail. So each lets most requests pass, which come several times a second.
+    const REQUESTS_PER_TRY: u8 = 4;
+    let is_awaited = std::mem::take(&mut state.ledger.write().is_successor_awaited);
+    let takes_a_turn = is_awaited && fastrand::u8(..REQUESTS_PER_TRY) == 0;
+    let counts = |other: &Stock| takes_a_turn || !other.is_out_of_time();
+    let mut bytes = count_last_copy_bytes(state, members, counts);
+    if bytes == 0 {
+        state.is_going.store(true, Ordering::SeqCst);
+        bytes = count_last_copy_bytes(state, members, counts);
+        state.is_going.store(bytes == 0, Ordering::SeqCst);
+    }
+    bytes
+}
+
+fn count_last_copy_bytes(state: &Arc<State>, members: &[Member], counts: impl Fn(&Stock) -> bool) -> u64 {
     let jobs = Vec::from_iter(BTreeSet::from_iter(state.ledger.read().complete_copies().map(|(job, ..)| job)));
     let lenders = gossip::lenders(state, &state.ledger.read().members);
     let rounds = Rounds { state, connections: &Connections::default(), keeps: &|_| false };
@@ -92,7 +116,7 @@ pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     let of_job = |(index, &job): (usize, &JobId)| {
         let others = stocks.iter().filter(|(member, _)| member.id != state.id).map(|(_, stocks)| &stocks[index]);
         let own = state.ledger.read().stock(job);
-        caretaker::last_copy_bytes(&own, &Vec::from_iter(others))
+        caretaker::last_copy_bytes(&own, &Vec::from_iter(others), &counts)
     };
     jobs.iter().enumerate().map(of_job).sum()
 }

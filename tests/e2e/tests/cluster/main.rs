@@ -12,6 +12,7 @@ mod leases;
 mod operating;
 mod playground;
 mod racks;
+mod restarts;
 mod room;
 mod unseen_data;
 mod without_the_secret;

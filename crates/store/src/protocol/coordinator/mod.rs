@@ -185,7 +185,7 @@ impl Coordinator {
         let copies = if self.peers.awaits_second_host && self.peers.is_cut_off() { 1 } else { 2 };
         let has_heard_of_lenders = self.peers.iter().next().is_some();
         let most_bytes = usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies;
-        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes) {
+        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes && !self.peers.awaits_restarts()) {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();

@@ -215,6 +215,11 @@ impl Lender {
             && !(self.is_given_up && self.is_given_up_again)
     }
 
+    /// Whether it answers, and means to give back everything. Mostly it has been told to stop, and another will take its place.
+    pub fn is_stopping(&self) -> bool {
+        self.is_up() && self.member.draining && self.member.capacity_bytes == 0
+    }
+
     /// Whether it is draining only until it fits a smaller capacity, and the job still counts on its promises.
     pub fn shrinks(&self) -> bool {
         self.is_up() && !self.is_given_up && self.room.shrinks_to_bytes.is_some_and(|bytes| bytes > 0)
@@ -360,6 +365,11 @@ impl Peers {
     /// Whether too few hosts take copies for any new slab.
     pub fn is_cut_off(&self) -> bool {
         !are_two_hosts(self.hosts(Lender::takes_copies))
+    }
+
+    /// Whether the job waits for a second host, and lenders that are stopping may return with any amount of room.
+    pub fn awaits_restarts(&self) -> bool {
+        self.awaits_second_host && self.is_cut_off() && self.lenders.iter().any(Lender::is_stopping)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {

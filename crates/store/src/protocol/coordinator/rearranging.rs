@@ -315,7 +315,8 @@ impl Coordinator {
         self.peers.awaits_second_host
             && (self.is_child || self.view.read().peak_reserved_bytes > 0)
             && self.peers.is_cut_off()
-            && reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum()
+            && (self.peers.awaits_restarts()
+                || reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum())
     }
 
     /// False if it must be refused.
@@ -325,6 +326,11 @@ impl Coordinator {
             (reservation.began, self.rearranging.survey_at) = (self.peers.now, self.peers.now + SLOW_PERIOD);
             if !std::mem::replace(&mut reservation.was_told_of, true) {
                 self.events.handle_waiting_allocation(reservation.bytes());
+            }
+            // Lenders that stop together all stay, until they hear that a job needs their successors.
+            let stopping = self.peers.iter().filter(|(_, lender)| lender.is_stopping()).map(|(peer, _)| peer);
+            for peer in Vec::from_iter(stopping) {
+                self.peers.send(peer, Command::AwaitSuccessor);
             }
         }
         waits

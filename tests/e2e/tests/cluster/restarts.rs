@@ -1,0 +1,42 @@
+//! All lenders are told to stop at once, as by a package's upgrade on every machine.
+
+use farside_e2e::{Cluster, Ledger, Signal, wait_until};
+
+fn stop_all_beside_a_job(lenders: usize) -> (Cluster, Ledger) {
+    let cluster = Cluster::with_options(lenders, &["--capacity=256MiB", "--stop-timeout=2s"], false);
+    let mut job = Ledger::start(&cluster, &["--reserve=160MiB"]);
+    job.run(&["allocate 64", "write"]);
+    // None may leave while it can still count on another.
+    (0..lenders).for_each(|lender| cluster.pause(lender));
+    (0..lenders).for_each(|lender| cluster.process(lender).signal(Signal::TERM));
+    (0..lenders).for_each(|lender| cluster.resume(lender));
+    (cluster, job)
+}
+
+#[test]
+fn an_allocation_waits_while_all_lenders_restart_and_they_take_turns_for_it() {
+    for lenders in [2, 4] {
+        let (mut cluster, mut job) = stop_all_beside_a_job(lenders);
+        wait_until("all to be out of service", || cluster.status().lenders.iter().all(|lender| lender.draining));
+        job.begin("allocate 64");
+        let mut old = Vec::from_iter(0..lenders);
+        wait_until("all to be restarted", || {
+            assert!(!job.process.stdout().contains("refused"));
+            if let Some(place) = old.iter().position(|&lender| !cluster.process(lender).is_running()) {
+                cluster.restart(old.remove(place));
+            }
+            old.is_empty()
+        });
+        assert_eq!(job.answer(), "ok", "{}", job.process.stderr());
+        job.run(&["check", "write", "check"]);
+    }
+}
+
+#[test]
+fn lenders_that_all_stop_keep_both_copies_for_a_job_that_allocates_nothing() {
+    let (cluster, mut job) = stop_all_beside_a_job(2);
+    (0..2).for_each(|lender| cluster.process(lender).wait_for_output("staying past --stop-timeout"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    job.run(&["check", "write", "check"]);
+    assert!((0..2).all(|lender| cluster.process(lender).is_running()));
+}
