@@ -11,6 +11,6 @@ A repair that waits for that room no longer counts the time as spent in vain, wh
 
 The first mend passed in the simulator and failed the test from outside. A pull under `--bandwidth` took a whole piece at once and then slept for it, so twelve pulls showed no byte for 20 s. It now counts them as they cross.
 
-**Tests.** `an_allocation_waits_while_the_jobs_own_copies_move_slowly_to_make_room` and the same for another job's copies fail without it. `an_allocation_is_refused_if_the_copies_that_would_make_room_stand_still` holds the other side.
+**Tests.** `an_allocation_waits_while_the_jobs_own_copies_move_slowly_to_make_room` and the same for another job's copies. They have not been run without the fix; the test from outside failed before it, and passes now. `an_allocation_is_refused_if_the_copies_that_would_make_room_stand_still` holds the other side.
 
 **Cost.** None where a round's moves take under 10 s. The protocol is now 18.
