@@ -18,6 +18,8 @@ pub(crate) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
     let mut command = super::tools::ourselves();
     // This job may have been started by another, which they must not join.
     command.env(farside_launch::CHILDREN_VARIABLE, "local");
+    // That is meant for the program's threads.
+    command.env_remove("RUST_MIN_STACK");
     command.arg(name).current_dir("/").stdin(socket).stdout(Stdio::null()).stderr(Stdio::null());
     if getpid().is_init() || child_subreaper()?.is_some() {
         return spawn_behind_silent_child(command);
