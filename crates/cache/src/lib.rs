@@ -161,7 +161,7 @@ impl Cache {
         let free_bytes = config.budget_bytes.saturating_sub(sys::StatusFile::open()?.size()?.resident_bytes);
 
         let (table, restrictions) = (Table::new()?, leak(Restrictions::new()?));
-        let lanes = leak(store.lanes(cores, config.budget_bytes, LaneJob { config, counters, budget })?);
+        let lanes = leak(store.lanes(cores, config.budget_bytes, LaneJob { config, counters, budget }));
         let lines = leak(Lines::new(counters, table, budget, restrictions, userfault, config.moves)?);
         if !(config.huge_pages && config.moves) {
             lines.expect_references();

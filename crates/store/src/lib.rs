@@ -211,7 +211,7 @@ impl Store {
     }
 
     /// The lanes of a process with so many `cores`, and so much local memory. It has only one set.
-    pub fn lanes(&self, cores: usize, budget_bytes: usize, job: impl lanes::Job + 'static) -> io::Result<lanes::Lanes> {
+    pub fn lanes(&self, cores: usize, budget_bytes: usize, job: impl lanes::Job + 'static) -> lanes::Lanes {
         lanes::Lanes::new(Arc::clone(&self.control), cores, budget_bytes, Box::new(job))
     }
 

@@ -13,7 +13,6 @@ mod rounds;
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fmt;
-use std::io;
 use std::ptr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -546,7 +545,8 @@ pub struct Lanes {
     /// Held while a thread chooses its lane.
     choosing: Lock<()>,
     /// Frees a lane when its thread ends. A Rust thread-local's destructor would call the far allocator.
-    exit_key: libc::pthread_key_t,
+    /// `None` if the program has used up its keys. Lanes are then shared as if no thread had ended.
+    exit_key: Option<libc::pthread_key_t>,
     prefetch_window: PrefetchWindow,
     started_at: Instant,
     no_reads_ahead_until_ms: AtomicU64,
@@ -560,7 +560,7 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub(crate) fn new(control: Arc<Control>, cores: usize, budget_bytes: usize, job: Box<dyn Job>) -> io::Result<Self> {
+    pub(crate) fn new(control: Arc<Control>, cores: usize, budget_bytes: usize, job: Box<dyn Job>) -> Self {
         extern "C" fn at_thread_exit(_: *mut libc::c_void) {
             if let Some(lane) = OWN.take() {
                 lane.threads.fetch_sub(1, Relaxed);
@@ -570,22 +570,20 @@ impl Lanes {
         OWN.set(None);
         let mut exit_key = 0;
         // SAFETY: `exit_key` outlives the call.
-        match unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } {
-            0 => Ok(Self {
-                first: OnceLock::new(),
-                choosing: Lock::new(()),
-                exit_key,
-                prefetch_window: PrefetchWindow::default(),
-                started_at: Instant::now(),
-                no_reads_ahead_until_ms: AtomicU64::new(0),
-                send_held_write: OnceLock::new(),
-                control,
-                cores,
-                max_requests: max_lane_requests(budget_bytes, cores),
-                first_share: job.first_socket_share(),
-                job,
-            }),
-            error => Err(io::Error::from_raw_os_error(error)),
+        let has_key = unsafe { libc::pthread_key_create(&mut exit_key, Some(at_thread_exit)) } == 0;
+        Self {
+            first: OnceLock::new(),
+            choosing: Lock::new(()),
+            exit_key: has_key.then_some(exit_key),
+            prefetch_window: PrefetchWindow::default(),
+            started_at: Instant::now(),
+            no_reads_ahead_until_ms: AtomicU64::new(0),
+            send_held_write: OnceLock::new(),
+            control,
+            cores,
+            max_requests: max_lane_requests(budget_bytes, cores),
+            first_share: job.first_socket_share(),
+            job,
         }
     }
 
@@ -652,8 +650,10 @@ impl Lanes {
         });
         lane.threads.fetch_add(1, Relaxed);
         OWN.set(Some(lane));
-        // SAFETY: the key is valid, and its value is never read; it only has to be other than null.
-        unsafe { libc::pthread_setspecific(self.exit_key, ptr::from_ref(lane).cast()) };
+        if let Some(key) = self.exit_key {
+            // SAFETY: the key is valid, and its value is never read; it only has to be other than null.
+            unsafe { libc::pthread_setspecific(key, ptr::from_ref(lane).cast()) };
+        }
         lane
     }
 
