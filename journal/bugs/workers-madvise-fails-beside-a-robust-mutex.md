@@ -1,6 +1,6 @@
 # A worker could not discard a page beside a locked robust mutex
 
-**Status:** mended for those two calls, though a page that is unmapped there does not fault. By reading, other calls on such a line still fail.
+**Status:** mended for those two calls. A page that was unmapped there [did not fault](unmapped-page-beside-a-robust-mutex-reads-as-zeros.md). By reading, other calls on such a line still fail.
 
 - **Found by:** a test of workers from outside.
 - **How it showed:** `MADV_DONTNEED` and `munmap` failed with `ENOMEM`, and the old bytes stayed.

@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use farside_abi::{FAR_BASE, LINE_BYTES, PAGE_BYTES};
-use farside_cache::{Adoption, AllocError, SyncError};
+use farside_cache::{Adoption, AllocError, Change, SyncError};
 use farside_gate::{Call, Verdict};
 use farside_shelter::PerProcess;
 use libc::{PROT_READ, PROT_WRITE};
@@ -20,7 +20,7 @@ use super::forked::{self, kernel};
 use crate::fork;
 use crate::job::{self, JOB, Job};
 use crate::state::mode::Mode;
-use crate::state::spared;
+use crate::state::{spared, withheld};
 
 /// A worker keeps this much of its own pages in inherited lines, or half as much as its cache may hold if that is more.
 const LEAST_KEPT_BYTES: usize = 8 << 20;
@@ -48,6 +48,8 @@ struct State {
     unsaved: RangeSet<usize>,
     /// Those that could not be taken. A call on one may change that.
     unfit: RangeSet<usize>,
+    /// The pages of adopted lines that the program has unmapped. The cache fences them off until their lines are given back.
+    holes: RangeSet<usize>,
     /// How many syncs are under way.
     syncs: usize,
     /// Has the thread that adopts make a pass at once. It then drops what it was sent.
@@ -74,10 +76,11 @@ pub(crate) fn keep_local(pages: &Range<usize>) -> Result<(), c_int> {
 
 /// Call it when a forked child has become a worker.
 pub(crate) fn start(job: &'static Job) -> std::io::Result<()> {
-    let (adoption, (adopted, unsaved, unfit)) =
+    let (adoption, (adopted, unsaved, unfit, holes)) =
         (Adoption::new(job.cache.space, &job.cache.protection), Default::default());
     let (requests, requested) = mpsc::channel();
-    let state = STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unsaved, unfit, syncs: 0, requests }));
+    let state =
+        STATE.get_or_init(|| Mutex::new(State { job, adoption, adopted, unsaved, unfit, holes, syncs: 0, requests }));
     let (mut least_bytes, mut due, mut refused_until) = (0, Instant::now(), Instant::now());
     let watch = move || {
         loop {
@@ -165,6 +168,10 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
         return decide();
     }
     let (mut state, effect, [address, bytes, ..]) = (state.lock(), Effect::of(call), call.arguments);
+    // These calls leave the lines with the cache, so the kernel would not find the hole.
+    if matches!(effect, Effect::None | Effect::Hint) && bytes > 0 && state.holes.overlaps(&(address..address + bytes)) {
+        return Verdict::Return(Err(libc::ENOMEM));
+    }
     for lines in inherited {
         match effect {
             Effect::Hint if state.adopted.overlaps(&lines) => return Verdict::Return(Ok(0)),
@@ -177,7 +184,8 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
         }
         state.unfit.remove(lines.clone());
         if let Some(Err(error)) = (effect != Effect::None).then(|| state.give_back(lines)) {
-            let only_empties = effect == Effect::Empties && call.number != libc::SYS_mmap;
+            let only_empties =
+                effect == Effect::Empties && (call.number != libc::SYS_mmap || call.int(2) == READ_WRITE);
             return Verdict::Return(if only_empties { state.empty_in_place(call) } else { Err(error) });
         }
     }
@@ -324,28 +332,74 @@ impl State {
         !spared::contains(line) && !std::iter::successors(self.job.older, |job| job.older).any(had_to_stay)
     }
 
-    /// Discards or unmaps pages although a line cannot be given back, as the kernel uses a page of it. There they become zeros.
-    fn empty_in_place(&self, call: &Call) -> Result<usize, c_int> {
-        let (pages, heap) = (
-            super::far::pages(call.arguments[0], call.arguments[1])?,
-            crate::state::mode::HEAP.get().ok_or(libc::ENOMEM)?,
-        );
-        for run in self.adopted.overlapping(&pages) {
-            heap.backing().give_up(run.start.max(pages.start)..run.end.min(pages.end));
+    /// Discards, unmaps or renews pages although a line cannot be given back, as the kernel uses a page of it.
+    fn empty_in_place(&mut self, call: &Call) -> Result<usize, c_int> {
+        let pages = super::far::pages(call.arguments[0], call.arguments[1])?;
+        let had_hole = self.holes.overlaps(&pages);
+        for run in parts_within(&self.adopted, &pages) {
+            if call.number == libc::SYS_mmap {
+                self.fill_holes(&run)?;
+            }
+            for mapped in self.holes.gaps(&run).collect::<Vec<_>>() {
+                super::far::heap().backing().give_up(mapped.clone());
+                if call.number == libc::SYS_munmap {
+                    self.make_hole(mapped)?;
+                }
+            }
+            if call.number != libc::SYS_madvise {
+                withheld::forget(&run);
+            }
         }
-        let on = |rest: Range<usize>| {
-            fork::between_forks(|| kernel(call.number, &[rest.start, rest.len(), libc::MADV_DONTNEED as usize]))
-        };
-        self.adopted.gaps(&pages).try_fold(0, |_, rest| on(rest))
+        for rest in self.adopted.gaps(&pages) {
+            let mut part = Call::new(call.number, &call.arguments);
+            part.arguments[..2].copy_from_slice(&[rest.start, rest.len()]);
+            match forked::serve(&part) {
+                Verdict::Proceed => kernel(part.number, &part.arguments)?,
+                Verdict::Return(result) => result?,
+            };
+        }
+        match call.number {
+            libc::SYS_mmap => Ok(pages.start),
+            libc::SYS_madvise if had_hole => Err(libc::ENOMEM),
+            _ => Ok(0),
+        }
     }
 
-    fn give_back(&mut self, lines: Range<usize>) -> Result<(), c_int> {
-        let runs = self.adopted.overlapping(&lines).map(|run| run.start.max(lines.start)..run.end.min(lines.end));
-        for start in runs.flat_map(|run| run.step_by(LINE_BYTES)).collect::<Vec<_>>() {
-            self.adoption.give_back(&(start..start + LINE_BYTES))?;
-            self.adopted.remove(start..start + LINE_BYTES);
-            self.unsaved.remove(start..start + LINE_BYTES);
+    fn make_hole(&mut self, pages: Range<usize>) -> Result<(), c_int> {
+        super::far::change(pages.clone(), Change::Unmap)?;
+        withheld::set_hole(pages.clone(), true);
+        self.holes.insert(pages);
+        Ok(())
+    }
+
+    /// Makes the holes in `range` plain pages.
+    fn fill_holes(&mut self, range: &Range<usize>) -> Result<(), c_int> {
+        for hole in parts_within(&self.holes, range) {
+            super::far::change(hole.clone(), Change::Free)?;
+            withheld::set_hole(hole.clone(), false);
+            self.holes.remove(hole);
         }
         Ok(())
     }
+
+    fn give_back(&mut self, lines: Range<usize>) -> Result<(), c_int> {
+        for start in parts_within(&self.adopted, &lines).into_iter().flat_map(|run| run.step_by(LINE_BYTES)) {
+            let line = start..start + LINE_BYTES;
+            self.adoption.give_back(&line)?;
+            // The line is the kernel's now, and so are its holes.
+            for hole in parts_within(&self.holes, &line) {
+                fork::between_forks(|| kernel(libc::SYS_munmap, &[hole.start, hole.len()]))?;
+                self.adoption.forget_hole(&hole);
+                withheld::set_hole(hole, false);
+            }
+            self.holes.remove(line.clone());
+            self.adopted.remove(line.clone());
+            self.unsaved.remove(line);
+        }
+        Ok(())
+    }
+}
+
+fn parts_within(set: &RangeSet<usize>, range: &Range<usize>) -> Vec<Range<usize>> {
+    set.overlapping(range).map(|run| run.start.max(range.start)..run.end.min(range.end)).collect()
 }

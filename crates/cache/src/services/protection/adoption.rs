@@ -13,6 +13,7 @@ use farside_abi::{FAR_BASE, LINE_BYTES};
 
 use super::{Change, Protection};
 use crate::address::{LineId, lines_inside, lines_touched};
+use crate::restrictions::Attributes;
 use crate::space::{AddressSpace, AllocError};
 use crate::sys::{self, Region};
 use crate::table::object::Object;
@@ -90,6 +91,17 @@ impl Adoption {
 
     /// Gives the lines that `range` touches back to the kernel, with their bytes. All must have been reserved. The error is an `errno`.
     pub fn give_back(&self, range: &Range<usize>) -> Result<(), c_int> {
-        lines_touched(range).try_for_each(|index| self.protection.cede_line(LineId::new(index), false, Change::Lock(0)))
+        lines_touched(range).map(LineId::new).try_for_each(|id| {
+            self.protection.restrictions.protect_missing_pages(id)?;
+            self.protection.cede_line(id, false, Change::Lock(0))
+        })
+    }
+
+    /// Drops the fence around unmapped pages of a line that has been given back. The kernel must have unmapped them.
+    pub fn forget_hole(&self, pages: &Range<usize>) {
+        let restrictions = self.protection.restrictions;
+        let mut ranges = restrictions.ranges.write();
+        ranges.set(pages.clone(), Attributes::PLAIN);
+        restrictions.update(&ranges, std::iter::once(pages));
     }
 }
