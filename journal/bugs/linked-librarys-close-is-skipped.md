@@ -8,7 +8,7 @@
 - **Fix:** at the start, each such name that a later library defines is [bound to that library](../../crates/runtime/src/c_library/bindings.rs), in every loaded file and for later look-ups. The C library's table then names the stand-in, so the wrapper's call ends there, as a preloaded one's does.
 - **Test:** `functions_with_the_c_librarys_names…` in `stand_ins.rs`; seen to fail without the fix.
 - **Cost:** a look at each library's table for each stand-in, at the start; not measured.
-- **What is left:** stand-ins that usually pass their calls on stay in front, and in a job `closefrom` and `daemon` do not pass them on. `execv` and its kin reach a library's `execve`, which glibc's do not.
+- **What was left:** stand-ins that usually passed their calls on stayed in front. That is [mended too](linked-wrappers-of-closefrom-and-daemon-are-skipped.md).
 - **Attempts to break it:** a tester broke it twice: a namesake with a symbol version of its own took the calls of glibc's, and a wrapper that passed on by `__close` let the
   program close the runtime's descriptors. Both are mended; see `a_wrapper_may_pass_on_by_an_alias…`. A namesake that has a version was then [skipped by its own callers](versioned-namesake-is-skipped.md).
   A tester's notes: a threaded C++ program with exceptions, fork and mappings, linked with and preloaded with jemalloc, mimalloc, tcmalloc, libjsig, libmemusage and

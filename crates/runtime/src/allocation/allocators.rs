@@ -13,8 +13,7 @@ use farside_heap::MIN_ALIGN_BYTES;
 use crate::allocation::local;
 use crate::allocation::malloc::is_for_local_heap;
 use crate::c_library::caller::{Caller, export_with_caller};
-use crate::c_library::glibc::next;
-use crate::c_library::symbols::{self, Library};
+use crate::c_library::symbols::{self, Library, look_up};
 use crate::state::local_heap;
 use crate::state::thread::Thread;
 
@@ -72,7 +71,7 @@ macro_rules! family {
                 // SAFETY: that is its signature, and the caller's contract is passed on.
                 unsafe {
                     if IS_PASSED_ON.load(Relaxed) != 0 && is_passed_on() && !$ours {
-                        next!($symbol as unsafe extern "C" fn($($type),*) -> $result)($($argument),*)
+                        look_up!(next_allocators, $symbol as unsafe extern "C" fn($($type),*) -> $result)($($argument),*)
                     } else {
                         crate::allocation::malloc::$function($($argument,)* $caller)
                     }

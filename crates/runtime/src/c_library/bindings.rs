@@ -20,16 +20,19 @@ pub(crate) fn keep_imports_in_glibc() {
     }
 }
 
-/// If a later library defines one of our names, and our stand-in does not pass its calls on, the program gets that library's
-/// function. Ours is then what the library finds when it looks for the C library's, as if it had been preloaded.
+/// If a later library defines one of our names, the program gets that library's function. Ours is then what the library finds when
+/// it looks for the C library's, as if it had been preloaded. So a wrapper sees exactly the calls that it would without the runtime.
+///
+/// Only the malloc family stays in front, since some blocks must be local whoever allocates the rest.
 pub(crate) fn yield_to_later_libraries() {
     let (glibc, ours) = (Library::glibc(), Library::ours());
     if !ours.precedes(glibc) {
         return;
     }
-    let is_contested = |name: &CStr| glibc.defines(name) && !symbols::is_passed_on(name) && is_in_another_library(name);
+    let is_contested =
+        |name: &CStr| glibc.defines(name) && !symbols::is_of_malloc_family(name) && is_in_another_library(name);
     for (name, stand_in) in ours.exports().filter(|&(name, _)| is_contested(name)) {
-        let theirs = symbols::next(name);
+        let (theirs, original) = (symbols::next(name), glibc.function(name));
         let library = Library::around(theirs);
         // Before glibc 2.34, its libpthread has copies of some functions, with glibc's versions.
         let version = library.newest_version(name).filter(|version| !version.to_bytes().starts_with(b"GLIBC_"));
@@ -40,6 +43,9 @@ pub(crate) fn yield_to_later_libraries() {
             ours.withdraw(name);
         } else {
             continue;
+        }
+        if let Some(original) = original {
+            symbols::pass_by_later_libraries(name, original);
         }
         for (_, alias) in ALIASES.into_iter().filter(|&(original, _)| original == name) {
             rebind(&[(alias, symbols::in_glibc(alias), stand_in)]);

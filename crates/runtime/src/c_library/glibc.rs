@@ -54,7 +54,8 @@ allocator! {
     unsafe [usable_bytes] = c"malloc_usable_size"(block: Block) -> usize;
 }
 
-/// The next definition of a symbol after ours, as a function of the given type. Use it inside `unsafe`.
+/// The next definition of a symbol after ours, as a function of the given type. It is the C library's once ours has
+/// [yielded](crate::c_library::bindings::yield_to_later_libraries) to another's. Use it inside `unsafe`.
 macro_rules! next {
     ($name:literal as $type:ty) => {
         $crate::c_library::symbols::look_up!(next, $name as $type)

@@ -31,14 +31,14 @@ thread_local! {
 
 static REAL: [AtomicUsize; NAMES.len()] = [const { AtomicUsize::new(0) }; NAMES.len()];
 
-/// Finds glibc's functions now, as their first call may come on a small stack.
+/// Finds glibc's functions now, as their first call may come on a small stack. Call it while glibc's table still names them.
 pub(crate) fn prepare() {
     (0..NAMES.len()).for_each(|index| _ = real(index));
 }
 
 fn real(index: usize) -> usize {
     if REAL[index].load(Relaxed) == 0 {
-        REAL[index].store(crate::c_library::symbols::next(NAMES[index]), Relaxed);
+        REAL[index].store(crate::c_library::symbols::in_glibc(NAMES[index]), Relaxed);
     }
     REAL[index].load(Relaxed)
 }

@@ -11,3 +11,4 @@ mod references;
 mod runtimes;
 mod stand_ins;
 mod stock_programs;
+mod wrappers;

@@ -24,8 +24,8 @@ use self::hash_table::{HashTable, Style};
 pub(crate) struct Lookup {
     pub(crate) name: &'static CStr,
     pub(crate) find: fn(&CStr) -> usize,
-    /// It is of the next definition, to which a stand-in passes calls on.
-    pub(crate) is_next: bool,
+    /// It is of another allocator's function, in front of which our stand-in stays.
+    pub(crate) is_allocators: bool,
     pub(crate) found: AtomicUsize,
 }
 
@@ -48,7 +48,7 @@ macro_rules! look_up {
         static LOOKUP: $crate::c_library::symbols::Lookup = $crate::c_library::symbols::Lookup {
             name: $name,
             find: $crate::c_library::symbols::$find,
-            is_next: matches!(stringify!($find).as_bytes(), b"next"),
+            is_allocators: matches!(stringify!($find).as_bytes(), b"next_allocators"),
             found: std::sync::atomic::AtomicUsize::new(0),
         };
         std::mem::transmute::<usize, Option<$type>>(LOOKUP.address()).expect("glibc defines it")
@@ -61,9 +61,21 @@ pub(crate) fn prepare() {
     lookups().iter().for_each(|lookup| _ = lookup.address());
 }
 
-/// Whether our stand-in of this name calls the [`next`] definition.
-pub(crate) fn is_passed_on(name: &CStr) -> bool {
-    lookups().iter().any(|lookup| lookup.is_next && lookup.name == name)
+/// Like [`next`], for the malloc family.
+pub(crate) fn next_allocators(name: &CStr) -> usize {
+    next(name)
+}
+
+/// Whether our stand-in of this name calls [another allocator's](next_allocators) function, if there is one.
+pub(crate) fn is_of_malloc_family(name: &CStr) -> bool {
+    lookups().iter().any(|lookup| lookup.is_allocators && lookup.name == name)
+}
+
+/// Makes every [`look_up`] of `name` give the C library's `original`. Call it once a later library's function comes before ours.
+pub(crate) fn pass_by_later_libraries(name: &CStr, original: usize) {
+    for lookup in lookups().iter().filter(|lookup| lookup.name == name) {
+        lookup.found.store(original, Relaxed);
+    }
 }
 
 fn lookups() -> &'static [Lookup] {
@@ -135,7 +147,13 @@ unsafe extern "C" fn dlsym_without_lock(handle: *mut c_void, name: *const c_char
 /// The C library's own definition, whatever other libraries define. 0 if it has none.
 pub(crate) fn in_glibc(name: &CStr) -> usize {
     let glibc = Library::glibc();
-    glibc.definitions(name).next().map_or(0, |symbol| glibc.address_of(symbol))
+    let listed = glibc.definitions(name).next().map_or(0, |symbol| glibc.address_of(symbol));
+    if listed == 0 || glibc.contains(listed) {
+        return listed;
+    }
+    // Its table names our stand-in by now.
+    let mut remembered = lookups().iter().filter(|lookup| lookup.name == name).map(|lookup| lookup.found.load(Relaxed));
+    remembered.find(|&address| glibc.contains(address)).unwrap_or(listed)
 }
 
 /// Whether a library that comes between this one and the C library defines `name`.
