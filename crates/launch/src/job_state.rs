@@ -52,6 +52,8 @@ pub struct SharedJobState {
     pub newest_program: AtomicU32,
     /// Some forked child has come to have a heap of its own.
     pub has_had_workers: AtomicBool,
+    /// The first process has gone on as a step, so it neither ends the job nor tells its status.
+    pub has_first_stepped_down: AtomicBool,
     /// The most that the heaps have had on lenders together.
     pub peak_reserved_bytes: AtomicU64,
     /// The most that they would have had with an allocation that was refused. 0 if none was.

@@ -38,7 +38,10 @@ pub use job_state::{ProcessSlot, SharedJobState};
 pub use layout::{allows_own_addresses, most_argument_bytes, with_own_addresses};
 pub use link::Link;
 pub use orphaned_heaps::OrphanedHeaps;
-pub use program::{HAS_SANITIZER, check_program, is_a_program, is_executable, suits_a_child};
+pub use program::{
+    HAS_SANITIZER, can_be_far, check_program, grants_privileges, is_a_program, is_executable, is_go_program,
+    names_sanitizer, suits_a_child,
+};
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};

@@ -16,7 +16,7 @@ use crate::c_library::{bindings, caller, destructors, jumps, limits, sanitizers,
 use crate::fork;
 use crate::job::{self, Job, descriptors, dormancy};
 use crate::signalling::signals;
-use crate::spawning::children;
+use crate::spawning::{children, stepping_down};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::state::{local_heap, placeholders};
@@ -44,12 +44,12 @@ extern "C" fn start(_: c_int, _: Strings, environment: Strings) {
     sanitizers::prepare();
     bindings::keep_imports_in_glibc();
     symbols::prepare();
+    jumps::prepare();
     bindings::yield_to_later_libraries();
     allocators::prepare();
     caller::locate();
     destructors::prepare();
     ids::prepare();
-    jumps::prepare();
     Thread::current().inside(|| {
         if let Err(error) = choose_mode() {
             end_job(format_args!("cannot start the job: {error}"));
@@ -84,6 +84,7 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
 /// Gives the process that `farside run` became its heap at once.
 fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
     job::check_addresses()?;
+    stepping_down::prepare();
     descriptors::open_shelter();
     let admission = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
     let (job_state, filters) = (admission.job_state, sandboxes::count_filters());
@@ -138,6 +139,8 @@ fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
 fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result<(), Box<dyn Error>> {
     sandboxes::do_without_calls(job_state.forbidden_calls.load(SeqCst));
     local_heap::start()?;
+    // This makes the standard library take its key for threads, before the program can have used them all up.
+    drop(std::thread::current());
     crate::c_library::imitated::find();
     // These look at the libraries that the program has begun with.
     allocators::is_the_programs();
@@ -212,7 +215,7 @@ fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<
     let _signals = farside_cache::SignalMask::block();
     let can_be_far = dormancy::job_state().is_some_and(is_unconfined)
         && children::has_addresses()
-        && can_have_threads()
+        && children::can_have_threads()
         && descriptors::has_room_for_shelter()
         && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok();
     let admission = can_be_far.then(|| invitation.call().make(Wish::Join, Admission::receive).ok()).flatten();
@@ -223,12 +226,6 @@ fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<
     if let Err(error) = limits::around_start(|| allocators::without_the_programs(|| start(admission))) {
         end_job(format_args!("cannot give a child far memory: {error}"));
     }
-}
-
-/// Not once its children are to be in another namespace of processes.
-fn can_have_threads() -> bool {
-    let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
-    namespace(c"/proc/thread-self/ns/pid") == namespace(c"/proc/thread-self/ns/pid_for_children")
 }
 
 /// Like [`start_heap`], for a process that has inherited none. Only such a one runs tuned loops.

@@ -92,7 +92,11 @@ pub(crate) fn is_mapping_for_far_memory(bytes: usize, protection: i32) -> bool {
 
 /// Whether this child has no far block, and little else in far memory.
 pub(crate) fn is_small(job: &Job) -> bool {
-    !job.place.is_far() || has_only_addresses() && job.cache.space.committed_bytes() <= SMALL_BYTES
+    !job.place.is_far() || has_only_addresses() && has_little_far_memory(job)
+}
+
+pub(crate) fn has_little_far_memory(job: &Job) -> bool {
+    job.cache.space.committed_bytes() <= SMALL_BYTES
 }
 
 fn has_only_addresses() -> bool {

@@ -35,12 +35,12 @@ use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 pub(crate) use growth::{
     MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_loss_of_rights, expect_thread,
-    forbid_workers, grow, is_for_far_memory, is_mapping_for_far_memory, is_small, may_become_worker, note_local_free,
-    wake_for_addresses, wake_for_adoption,
+    forbid_workers, grow, has_little_far_memory, is_for_far_memory, is_mapping_for_far_memory, is_small,
+    may_become_worker, note_local_free, wake_for_addresses, wake_for_adoption,
 };
 use place::Place;
 use reporting::Reporter;
-pub(crate) use reporting::{abandon, finish, say_goodbye};
+pub(crate) use reporting::{abandon, finish, finish_early, resume_reports, say_goodbye};
 use stats::Timeline;
 
 /// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.

@@ -1,5 +1,6 @@
 //! This process's place among those of its job: its share of the budget, and when it comes to use the lenders.
 
+use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
@@ -140,6 +141,12 @@ impl Job {
             self.cache.await_measure();
             true
         })
+    }
+
+    /// Of the lenders that this program has heard of.
+    pub(crate) fn lender_addresses(&self) -> Vec<SocketAddr> {
+        let first_members = self.place.members.lock().clone().unwrap_or_default();
+        self.store.outlook().lenders.iter().chain(&first_members).map(|member| member.address).collect()
     }
 
     pub(super) fn set_members(&self, members: Vec<Member>) {

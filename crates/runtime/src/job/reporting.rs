@@ -167,7 +167,19 @@ pub(crate) fn finish(status: i32, may_wait: fn() -> bool) {
     if let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.is_first()) {
         await_permit(job.place.job_state, may_wait);
     }
-    write_last_stats(status, false, may_wait);
+    write_last_stats(Some(status), false, may_wait);
+}
+
+/// Writes the final statistics of a first process that goes on as a step.
+pub(crate) fn finish_early() {
+    write_last_stats(None, false, || true);
+}
+
+/// Undoes [`finish_early`].
+pub(crate) fn resume_reports() {
+    if let Some(job) = JOB.get() {
+        job.reporter.has_finished.store(false, Relaxed);
+    }
 }
 
 /// A job that has just woken may have been replaced, and must not report success then. Its agent soon renews the permit, stops
@@ -185,7 +197,7 @@ fn await_permit(job_state: &SharedJobState, may_wait: fn() -> bool) {
 
 /// Likewise for a job that the runtime has to end.
 pub(crate) fn abandon(status: i32) {
-    write_last_stats(status, true, || true);
+    write_last_stats(Some(status), true, || true);
     say_goodbye(|| true);
 }
 
@@ -200,17 +212,18 @@ fn stats_stream() -> Option<&'static std::fs::File> {
     crate::c_library::environment::HANDOVER.get()?.stats_stream()
 }
 
-fn write_last_stats(status: i32, cut_short: bool, may_wait: fn() -> bool) {
+/// There is no `status` if the process goes on.
+fn write_last_stats(status: Option<i32>, cut_short: bool, may_wait: fn() -> bool) {
     let Some(job) = JOB.get().filter(|job| job.is_this_process()) else { return };
     let reporter = &job.reporter;
     if reporter.has_finished.swap(true, Relaxed) {
         return;
     }
-    let status = status.to_le_bytes()[0];
-    if job.place.is_first() {
+    let status = status.map(|status| status.to_le_bytes()[0]);
+    if let Some(status) = status.filter(|_| job.place.is_first()) {
         job.place.job_state.set_exit_status(status);
     }
-    let is_heard = job.report(Some(status));
+    let is_heard = job.report(status.or(Some(0)));
     let Some(path) = &reporter.stats_path else { return };
     if is_heard {
         let is_awaited = |findings: &mut Findings| !findings.are_final;

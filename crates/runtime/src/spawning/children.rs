@@ -8,6 +8,7 @@ use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::ptr::{self, NonNull};
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
 
 use farside_abi::FAR_RANGE;
 use farside_gate::{Call, bypass};
@@ -48,14 +49,14 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
     let Some(job_state) = dormancy::job_state() else { return exec(given) };
     let is_this_process = JOB.get().map_or_else(dormancy::is_this_process, Job::is_this_process);
     let exec = |list| farside_cache::passing_on_huge_page_switch(|| !is_this_process, || exec(list));
-    if is_this_process && JOB.get().is_some_and(|job| job.place.is_first()) {
+    if is_this_process && JOB.get().is_some_and(|job| job.place.is_first() && !job.place.slot.is_leaving.load(SeqCst)) {
         return limits::around_exec(|| exec(given));
     }
     job_state.note_spawn();
     // SAFETY: both have been found readable.
     let extend = |invitation| unsafe {
         let is_possible = environment::is_readable(path) && environment::are_readable(given) && has_addresses();
-        let is_wanted = is_possible && !environment::entries(given).any(keeps_local);
+        let is_wanted = is_possible && !environment::entries(given).any(keeps_local) && !preloads_sanitizer(given);
         (is_wanted && farside_launch::suits_a_child(CStr::from_ptr(path)))
             .then(|| with_invitation(given, invitation))?
     };
@@ -64,6 +65,7 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
         if (!may_ask || *may_succeed) && !announce_local_program() {
             return crate::c_library::glibc::set_errno(libc::ENOSYS);
         }
+        warn_of_lost_privileges(path);
         limits::around_stock_exec(may_ask, || *may_succeed, || exec(given));
     };
     let Some(list) = invitation().filter(|_| has_far_children()).and_then(extend) else {
@@ -119,6 +121,41 @@ pub(crate) fn may_succeed(path: *const c_char, arguments: Strings, given: String
 fn keeps_local(entry: &CStr) -> bool {
     environment::value(entry, CHILDREN_VARIABLE).is_some_and(|value| value == "local")
         || [HANDOVER_VARIABLE, "FARSIDE_PROFILE"].iter().any(|name| environment::value(entry, name).is_some())
+}
+
+/// Whether an environment has a sanitizer loaded that needs far memory's addresses.
+///
+/// # Safety
+/// The list is readable.
+pub(super) unsafe fn preloads_sanitizer(given: Strings) -> bool {
+    // SAFETY: passed on to the caller.
+    let preload = unsafe { environment::entries(given) }.find_map(|entry| environment::value(entry, PRELOAD_VARIABLE));
+    preload.is_some_and(|libraries| farside_launch::names_sanitizer(libraries.as_encoded_bytes()))
+}
+
+/// The gate's filter takes `no_new_privs` unless the job has `CAP_SYS_ADMIN`, and the kernel then ignores a file's privileges in silence.
+fn warn_of_lost_privileges(path: *const c_char) {
+    if !environment::is_readable(path) || !may_ask_for_limits() {
+        return;
+    }
+    // SAFETY: it has been found readable.
+    let path = unsafe { CStr::from_ptr(path) };
+    if farside_launch::grants_privileges(path) && rustix::thread::no_new_privs() == Ok(true) {
+        let text: [&[u8]; 3] = [
+            b"farside: ",
+            path.to_bytes(),
+            b" is setuid or setgid, or has file capabilities, but gains no privileges in a job without CAP_SYS_ADMIN. \
+              If it needs them, run it before or after `farside run`\n",
+        ];
+        // The program's own complaint will go to the same place.
+        let _ = rustix::io::writev(std::io::stderr(), &text.map(std::io::IoSlice::new));
+    }
+}
+
+/// Not once this thread's children are to be in another namespace of processes.
+pub(crate) fn can_have_threads() -> bool {
+    let namespace = |path| rustix::fs::stat(path).map(|status| status.st_ino);
+    namespace(c"/proc/thread-self/ns/pid") == namespace(c"/proc/thread-self/ns/pid_for_children")
 }
 
 /// Whether the limits leave room for far memory's addresses.

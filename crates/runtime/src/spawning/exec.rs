@@ -1,7 +1,7 @@
 //! `exec` in a job: the new program is the job too, with a new heap. That is what makes wrapper scripts work.
 //!
-//! The job's first process may only become a program that can be far. Any other is served by [`children`], which allocates nothing
-//! and takes no lock, for the caller may be a child of `vfork`.
+//! The job's first process stays the first if its next program can be far, and otherwise [steps down](stepping_down). All others are
+//! served by [`children`], which allocates nothing and takes no lock, for the caller may be a child of `vfork`.
 
 use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr, c_char, c_int};
@@ -19,7 +19,7 @@ use crate::c_library::glibc::{end_job, errno, next, say, set_errno};
 use crate::c_library::limits;
 use crate::fork;
 use crate::job::{JOB, Job};
-use crate::spawning::children;
+use crate::spawning::{children, stepping_down};
 use crate::state::thread::Thread;
 
 type Name = *const c_char;
@@ -63,21 +63,29 @@ unsafe fn replace(
         return failure;
     };
     // SAFETY: as above.
-    let (program, given) = (program(), unsafe { environment::entries(environment) }.map(CStr::to_owned).collect());
-    let (entries, turn) = thread.inside(|| {
-        let turn = wind_up(job);
-        let prepared = farside_shelter::privately(|| farside_launch::check_program(&program)).and_then(|()| {
-            let is_descriptor = program.starts_with("/proc/self/fd");
-            let lacks_proc = std::fs::metadata("/proc/self/fd").is_err();
-            if lacks_proc && (is_descriptor || farside_launch::is_executable(&program)) {
-                return Err(
-                    "There is no /proc, without which the next program would ignore the budget. Mount one".into()
-                );
-            }
-            with_handover(given, handover).map_err(|error| format!("cannot hand the job over: {error}"))
-        });
-        let entries = prepared.unwrap_or_else(|why| end_job(format_args!("refused an `exec`. {why}")));
-        (entries, turn)
+    let given = Vec::from_iter(unsafe { environment::entries(environment) }.map(CStr::to_owned));
+    let program = program();
+    let turn = thread.inside(|| wind_up(job));
+    // A search of `PATH` tries files that are not there.
+    let may_succeed = || {
+        let is_a_program = |path: CString| farside_shelter::privately(|| farside_launch::is_a_program(&path));
+        // Without `/proc`, nothing can be known of a file that is named by its descriptor.
+        let is_unknown = program.starts_with("/proc/self/fd") && !Path::new("/proc/self/fd").exists();
+        is_unknown || CString::new(program.as_os_str().as_bytes()).is_ok_and(is_a_program)
+    };
+    // SAFETY: the list has been found readable.
+    let must_step_down = || unsafe { stepping_down::is_needed_for(job, &program, environment) };
+    if thread.inside(|| !is_for_another_job(&given, handover) && may_succeed() && must_step_down()) {
+        thread.inside(|| stepping_down::begin(job));
+        let (failure, error) = (exec(environment), errno());
+        stepping_down::cancel(job);
+        drop(turn);
+        set_errno(error);
+        return failure;
+    }
+    let entries = thread.inside(|| {
+        with_handover(given, handover)
+            .unwrap_or_else(|error| end_job(format_args!("cannot hand the job over: {error}")))
     });
     let pointers: Vec<Name> = entries.iter().map(|entry| entry.as_ptr()).chain([ptr::null()]).collect();
     if crate::threads::pthread::is_only_thread()
@@ -125,12 +133,18 @@ pub(crate) fn refuse_bare(call: &Call) -> Verdict {
     Verdict::Return(Err(libc::EPERM))
 }
 
+/// Whether the environment is that of a nested `farside run`.
+fn is_for_another_job(entries: &[CString], handover: &Handover) -> bool {
+    let value = entries.iter().find_map(|entry| environment::value(entry, HANDOVER_VARIABLE));
+    value.and_then(OsStr::to_str).is_some_and(|value| handover.is_superseded_by(value))
+}
+
 fn with_handover(mut entries: Vec<CString>, handover: &Handover) -> io::Result<Vec<CString>> {
-    let value = |name| entries.iter().find_map(|entry| environment::value(entry, name));
-    if value(HANDOVER_VARIABLE).and_then(OsStr::to_str).is_some_and(|value| handover.is_superseded_by(value)) {
+    if is_for_another_job(&entries, handover) {
         return Ok(entries);
     }
-    for (name, value) in handover.offer(value(PRELOAD_VARIABLE))? {
+    let preload = entries.iter().find_map(|entry| environment::value(entry, PRELOAD_VARIABLE));
+    for (name, value) in handover.offer(preload)? {
         entries.retain(|entry| environment::value(entry, name).is_none());
         entries.push(CString::new([name.as_bytes(), b"=", value.as_bytes()].concat())?);
     }

@@ -14,6 +14,7 @@ use crate::fork;
 use crate::job::descriptors;
 use crate::job::{self, JOB, dormancy};
 use crate::signalling::signals::SIGSETXID;
+use crate::spawning::stepping_down;
 use crate::state::mode::{self, Mode};
 use crate::state::thread::Thread;
 use crate::state::withheld::Withheld;
@@ -23,8 +24,26 @@ thread_local!(static IS_LEFT_BEHIND: Cell<bool> = const { Cell::new(false) });
 
 /// Says whether the runtime has retreated. It can if the program has one thread, which is the caller, or waits for the caller's verdict.
 pub(crate) fn retreat() -> bool {
-    let is_small = |job: &&job::Job| Mode::get() == Mode::Far && job.is_this_process() && job::is_small(job);
-    let Some(job) = JOB.get().filter(is_small) else { return false };
+    retreat_if(job::is_small)
+}
+
+/// Like [`retreat`], but the first process may [step down](stepping_down) for it, if that has little in far memory.
+pub(crate) fn retreat_or_step_down() -> bool {
+    let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.is_first()) else { return retreat() };
+    if !job::has_little_far_memory(job) || !Thread::current().inside(pthread::is_only_thread) {
+        return false;
+    }
+    Thread::current().inside(|| stepping_down::begin(job));
+    let has_retreated = retreat_if(job::has_little_far_memory);
+    if !has_retreated {
+        stepping_down::cancel(job);
+    }
+    has_retreated
+}
+
+fn retreat_if(is_small: fn(&job::Job) -> bool) -> bool {
+    let may_retreat = |job: &&job::Job| Mode::get() == Mode::Far && job.is_this_process() && is_small(job);
+    let Some(job) = JOB.get().filter(may_retreat) else { return false };
     let _signals = SignalMask::block();
     Thread::current().inside(|| {
         own_threads::await_starts();
@@ -33,12 +52,10 @@ pub(crate) fn retreat() -> bool {
         let end = || own_threads::end_others(SIGSETXID);
         let end = || match job.place.is_far() {
             true => {
-                job.cache.forks.while_wholly_inherited(|| job::is_small(job).then(|| fork::in_place(end))?).inspect(
-                    |_| {
-                        farside_cache::set_inherited(true);
-                        Withheld::hold().unmap_holes();
-                    },
-                )
+                job.cache.forks.while_wholly_inherited(|| is_small(job).then(|| fork::in_place(end))?).inspect(|_| {
+                    farside_cache::set_inherited(true);
+                    Withheld::hold().unmap_holes();
+                })
             }
             false => fork::in_place(end),
         };

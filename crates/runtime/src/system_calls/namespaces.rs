@@ -6,7 +6,7 @@ use farside_gate::{Call, bypass};
 
 use crate::c_library::glibc::say;
 use crate::job::{JOB, Job};
-use crate::spawning::retreat::retreat;
+use crate::spawning::retreat::retreat_or_step_down;
 use crate::state::thread::Thread;
 
 pub(super) const FOR_ONE_THREAD: c_int =
@@ -21,7 +21,7 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
         // SAFETY: passed on to the caller. A call that has failed has changed nothing.
         let attempt = || unsafe { bypass(call) };
         match attempt() {
-            Err(libc::EINVAL | libc::EUSERS) if retreat() => attempt(),
+            Err(libc::EINVAL | libc::EUSERS) if retreat_or_step_down() => attempt(),
             Err(error @ (libc::EINVAL | libc::EUSERS)) if JOB.get().is_some_and(Job::is_this_process) => {
                 Thread::current().inside(|| {
                     say("a process with far memory has several threads, and so cannot enter a namespace of users, mounts \

@@ -17,6 +17,23 @@ pub fn has_ended(process: &OwnedFd, timeout: Option<Duration>) -> bool {
     await_any(&mut [PollFd::new(process, PollFlags::IN)], timeout)
 }
 
+/// The status of a process that has exited, although it is not our child. `None` if a signal has ended it, if its parent is slow to
+/// wait for it, or before Linux 6.15.
+pub fn exit_status_of(process: &OwnedFd) -> Option<u8> {
+    const REAPING_TIME: Duration = Duration::from_secs(1);
+    // The handle hangs up when the process has been waited for.
+    await_any(&mut [PollFd::new(process, PollFlags::empty())], Some(REAPING_TIME));
+    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+    // SAFETY: it is plain data, and the request names its size.
+    let info = unsafe {
+        let mut info = std::mem::zeroed::<libc::pidfd_info>();
+        info.mask = wanted;
+        (libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) == 0).then_some(info)?
+    };
+    let has_exited = info.mask & wanted != 0 && libc::WIFEXITED(info.exit_code);
+    has_exited.then(|| libc::WEXITSTATUS(info.exit_code).try_into().ok())?
+}
+
 /// Says whether any of the events has come in time.
 pub fn await_any(events: &mut [PollFd], timeout: Option<Duration>) -> bool {
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());

@@ -6,6 +6,7 @@ mod descriptors;
 mod dormant_steps;
 mod forks;
 mod gate;
+mod last_commands;
 mod orphans;
 mod pools;
 mod process;

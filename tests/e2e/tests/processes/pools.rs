@@ -153,3 +153,25 @@ fn a_worker_can_discard_a_page_beside_a_locked_robust_mutex() {
     let output = cluster.run(&["--local-memory=96MiB"], program.stock).args(["1", "1"]).success();
     assert_eq!(output, "madvise 0, then reads 0; munmap 0\n");
 }
+
+#[test]
+fn a_page_that_a_worker_unmaps_beside_a_locked_robust_mutex_faults() {
+    let (cluster, program) = (Cluster::start(4, "256MiB"), Program::compile("workers/beside_a_mutex.c", &["-pthread"]));
+    let (arguments, mut job) = (["1", "1", "touch"], cluster.run(&["--local-memory=96MiB"], &program.stock));
+    assert_eq!(job.args(arguments).success(), program.stock_output(&arguments));
+}
+
+#[test]
+fn a_forked_child_gets_far_memory_when_all_keys_of_threads_are_taken() {
+    let script = "import ctypes, os
+while ctypes.CDLL(None).pthread_key_create(ctypes.byref(ctypes.c_uint()), None) == 0: pass
+if os.fork(): os.wait()
+else: print((b'x' * (150 << 20)).count(b'x'), flush=True)";
+    let cluster = Cluster::start(3, "256MiB");
+    let mut job = cluster.run(&["--local-memory=96MiB"], "/usr/bin/python3");
+    assert_eq!(job.args(["-c", script]).success(), "157286400\n");
+    assert_eq!(
+        cluster.run(&["--local-memory=96MiB"], "sh").args(["-c", "/usr/bin/python3 -c \"$0\"; exit", script]).success(),
+        "157286400\n"
+    );
+}

@@ -106,13 +106,13 @@ fn a_job_that_never_starts_is_no_part_of_the_history() {
 }
 
 #[test]
-fn one_whose_exec_is_refused_is_there_with_its_status() {
-    let (cluster, folder) = (Cluster::start(2, "64MiB"), scratch());
-    let build = "echo 'int main(void) {}' | clang-22 -static -xc - -o static";
-    farside_e2e::command("sh").args(["-c", build]).current_dir(&folder).success();
-    let mut job = cluster.run(&["--local-memory=64MiB"], "sh");
-    job.args(["-c", "exec ./static"]).current_dir(&folder).finish().failure(78, &["statically linked"]);
-    assert_eq!(ended(&cluster, "sh").status, Some(78));
+fn one_that_farside_ends_is_there_with_its_status() {
+    let cluster = Cluster::start(2, "64MiB");
+    let mut job = cluster.run(&["--local-memory=64MiB", "--exit-if-full"], "sh");
+    job.args(["-c", "exec /usr/bin/python3 -c 'b\"x\" * (500 << 20)'"])
+        .finish()
+        .failure(75, &["refused an allocation"]);
+    assert_eq!(ended(&cluster, "sh").status, Some(75));
 }
 
 #[test]

@@ -77,7 +77,6 @@ fn a_program_that_would_ignore_the_budget_is_refused() {
     command("chmod").arg("u+s").arg(&setuid).success();
     for (program, why) in [(fixed, "statically linked"), (setuid, "is setuid")] {
         cluster.run(&BUDGET, &program).finish().failure(REFUSED, &[why]);
-        cluster.run(&BUDGET, "env").arg(&program).finish().failure(REFUSED, &["exec", why]);
         let script = format!("echo '#!{}' > script; chmod +x script", program.display());
         command("sh").args(["-c", &script]).current_dir(&folder).success();
         cluster.run(&BUDGET, "./script").current_dir(&folder).finish().failure(REFUSED, &[why]);
@@ -87,16 +86,25 @@ fn a_program_that_would_ignore_the_budget_is_refused() {
 }
 
 #[test]
-fn an_exec_without_proc_is_refused() {
+fn an_exec_without_proc_runs_locally() {
     if command("unshare").args(["--mount", "true"]).finish().status != 0 {
         return farside_e2e::skip("this machine forbids `unshare --mount`");
     }
     let cluster = Cluster::start(2, "64MiB");
-    for program in ["'/bin/true'", "os.open('/bin/true', os.O_RDONLY)"] {
-        let script = format!("import os; os.system('mount -t tmpfs none /proc'); os.execve({program}, ['true'], {{}})");
+    for program in ["'/bin/echo'", "os.open('/bin/echo', os.O_RDONLY)"] {
+        let script =
+            format!("import os; os.system('mount -t tmpfs none /proc'); os.execve({program}, ['echo', 'ran'], {{}})");
         let mut job = cluster.run(&BUDGET, "unshare");
-        job.args(["--mount", "/usr/bin/python3", "-c", &script]).finish().failure(REFUSED, &["no /proc"]);
+        assert_eq!(job.args(["--mount", "/usr/bin/python3", "-c", &script]).success(), "ran\n");
     }
+}
+
+#[test]
+fn the_programs_size_of_rust_stacks_is_not_the_helpers() {
+    let cluster = Cluster::start(3, "128MiB");
+    let mut job = cluster.run(&BUDGET, "/usr/bin/python3");
+    job.args(["-c", "import os; print(len(b'x' * 10**8), os.environ['RUST_MIN_STACK'])"]);
+    assert_eq!(job.env("RUST_MIN_STACK", "16384").success(), "100000000 16384\n");
 }
 
 #[test]

@@ -161,6 +161,15 @@ impl Audience {
         let _ = self.state().listeners.values().next().map(|listener| listener.send(Event::Notice(line)));
     }
 
+    /// Like [`say`](Self::say), but writes the line itself if no program uses the lenders.
+    pub(super) fn say_or_print(&self, line: String) {
+        if self.state().listeners.is_empty() {
+            self.print(format!("farside: {line}\n"));
+        } else {
+            self.say(line);
+        }
+    }
+
     pub fn set_standard_error(&self, file: Option<OwnedFd>) {
         self.state().standard_error = file.map(|file| Arc::new(file.into()));
     }

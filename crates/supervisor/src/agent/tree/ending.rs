@@ -7,6 +7,7 @@ use std::sync::mpsc::Receiver;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use farside_launch::SharedJobState;
 use farside_shelter::{Ending, PRINTING_TIME, Step, WINDING_UP_TIME};
 use rustix::process::{Signal, pidfd_send_signal};
 
@@ -26,7 +27,13 @@ pub(super) struct Ender {
 }
 
 impl Ender {
-    pub fn start(ending: &'static Ending, (pid, first): (u32, Arc<OwnedFd>), locals: Arc<Locals>) -> Self {
+    pub fn start(
+        job_state: &'static SharedJobState,
+        (pid, first): (u32, Arc<OwnedFd>),
+        locals: Arc<Locals>,
+        audience: Audience,
+    ) -> Self {
+        let ending = &job_state.ending;
         let is_settled = Arc::new(AtomicBool::new(false));
         let is_too_late = Arc::clone(&is_settled);
         let thread = std::thread::spawn(move || {
@@ -35,12 +42,18 @@ impl Ender {
                 return;
             }
             let _ = pidfd_send_signal(&first, Signal::CONT);
+            let has_stepped_down = job_state.has_first_stepped_down.load(SeqCst);
+            if has_stepped_down && let Some(printing) = stand_in_for_first(ending, &audience) {
+                let _ = printing.recv_timeout(PRINTING_TIME);
+            }
             ending.wait_for(Step::FirstIsDone, WINDING_UP_TIME);
             ending.wait_for(Step::Offered, PRINTING_TIME);
             let mut stopped = Vec::new();
             locals.stop_all_but(|| vec![pid], &mut stopped);
             ending.take(Step::OthersAreStopped);
-            if !has_ended(&first, Some(EXITING_TIME)) {
+            // Without a thread of ours it would never know.
+            let can_exit = !has_stepped_down || job_state.slots.iter().skip(1).any(|it| it.pid.load(SeqCst) == pid);
+            if !can_exit || !has_ended(&first, Some(EXITING_TIME)) {
                 let _ = pidfd_send_signal(&first, Signal::KILL);
             }
             // It may have started more meanwhile.
@@ -52,11 +65,7 @@ impl Ender {
 
     /// Call it when the first process has ended. It begins to [print](Audience::print) what that could not.
     pub fn note_first_has_ended(&self, audience: &Audience) -> Option<Receiver<()>> {
-        if !self.ending.take_after(Step::FirstIsDone, Step::Decided) || self.ending.has(Step::Printed) {
-            return None;
-        }
-        self.ending.take(Step::Offered);
-        audience.print(self.ending.message().into())
+        stand_in_for_first(self.ending, audience)
     }
 
     /// Call it when the job has ended. Returns its status, if Farside has ended it.
@@ -66,4 +75,13 @@ impl Ender {
         self.ending.take(Step::OthersAreStopped);
         self.ending.status()
     }
+}
+
+/// Takes the first process's steps of an ending. Returns a channel that closes when the message has been printed.
+fn stand_in_for_first(ending: &Ending, audience: &Audience) -> Option<Receiver<()>> {
+    if !ending.take_after(Step::FirstIsDone, Step::Decided) || ending.has(Step::Printed) {
+        return None;
+    }
+    ending.take(Step::Offered);
+    audience.print(ending.message().into())
 }

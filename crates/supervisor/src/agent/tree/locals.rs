@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -47,6 +47,8 @@ pub struct Locals {
     programs: Mutex<Vec<u32>>,
     /// Those that [`bytes`](Self::bytes) includes.
     counted: Mutex<BTreeSet<u32>>,
+    /// The first process, while it runs as a step without a process slot. Otherwise 0.
+    local_first: AtomicU32,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
     checkpoint: Checkpoint,
@@ -66,6 +68,7 @@ impl Locals {
             reruns,
             programs: Mutex::default(),
             counted: Mutex::default(),
+            local_first: AtomicU32::new(0),
             bytes,
             further_bytes,
             checkpoint,
@@ -100,6 +103,14 @@ impl Locals {
         let mut programs = self.programs.lock().unwrap_or_else(PoisonError::into_inner);
         programs.retain(|&other| other != pid);
         programs.push(pid);
+    }
+
+    pub(super) fn set_local_first(&self, pid: Option<u32>) {
+        self.local_first.store(pid.unwrap_or(0), Relaxed);
+    }
+
+    fn local_first(&self) -> Option<u32> {
+        Some(self.local_first.load(Relaxed)).filter(|&pid| pid != 0)
     }
 
     /// Those of them that still run, and have not become jobs of their own.
@@ -197,7 +208,7 @@ impl Locals {
     /// The job's processes that show no life of their own, since they have not joined it.
     pub fn without_runtime(&self) -> Vec<u32> {
         let is_unseen = |pid: &u32| !SharedJobState::is_mapped_by(*pid) && is_alive(*pid);
-        let mut pids = Vec::from_iter(self.find_with_orphans().into_iter().filter(is_unseen));
+        let mut pids = Vec::from_iter(self.find_with_orphans().into_iter().chain(self.local_first()).filter(is_unseen));
         if pids.is_empty() {
             let seated = self.audience.pids();
             pids.extend(self.marked().filter(|pid| !seated.contains(pid)).find(is_unseen));
@@ -271,7 +282,7 @@ impl Locals {
                     Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
                 };
                 let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
-                let now: BTreeMap<_, _> = pids.into_iter().filter_map(size).collect();
+                let now: BTreeMap<_, _> = pids.into_iter().chain(self.local_first()).filter_map(size).collect();
                 // Until its `exec`, a new child seems to have its parent's memory.
                 let lasting_bytes = |pid, old: u64, new: u64| if programs.contains(pid) { new } else { new.min(old) };
                 let lasting = || {
@@ -284,7 +295,7 @@ impl Locals {
                 for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
                     let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
                     if named.insert(name.clone()) {
-                        self.audience.say(format!(
+                        self.audience.say_or_print(format!(
                             "the child process {} ({pid}) has {} of local memory, and none of that can go to the \
                              lenders. See docs/reference/limits/processes.md",
                             name.trim_end(),

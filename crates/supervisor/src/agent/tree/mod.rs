@@ -30,7 +30,7 @@ use super::guardian::Guardian;
 use super::watch::Watch;
 use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::mark::Mark;
-use crate::os::processes::{await_any, handle_of, has_ended, resume_on_news};
+use crate::os::processes::{await_any, exit_status_of, handle_of, has_ended, resume_on_news};
 pub use audience::Audience;
 use census::Census;
 use dividing::RoomWait;
@@ -133,7 +133,7 @@ impl Tree {
             Arc::clone(&census).watch(Arc::clone(&locals), audience.clone());
         }
         quota::watch(&settings, audience.clone(), &job_state.ending);
-        let ender = Ender::start(&job_state.ending, first.clone(), Arc::clone(&locals));
+        let ender = Ender::start(job_state, first.clone(), Arc::clone(&locals), audience.clone());
         let (callers, programs, heaps) = Default::default();
         Ok(Self {
             settings,
@@ -186,10 +186,19 @@ impl Tree {
                 self.programs.insert(index, Program { pid, process, link, slot, heap, first_members, activity });
             }
         }
-        if !self.programs.contains_key(&FIRST_SLOT) && has_ended(&self.first.1, Some(Duration::ZERO)) {
-            self.audience.remove(FIRST_SLOT, Some(self.first.0));
-        }
+        self.follow_first_without_slot();
         self.follow_far_programs();
+    }
+
+    /// The first process has no program in its process slot once it has ended, or has gone on as a step.
+    fn follow_first_without_slot(&mut self) {
+        let ((pid, process), has_no_slot) = (&self.first, self.heaps > 0 && !self.programs.contains_key(&FIRST_SLOT));
+        let has_ended = has_ended(process, Some(Duration::ZERO));
+        if has_no_slot && has_ended {
+            self.audience.remove(FIRST_SLOT, Some(*pid));
+        }
+        let has_own_slot = self.programs.values().any(|program| program.pid == *pid);
+        self.locals.set_local_first(Some(*pid).filter(|_| has_no_slot && !has_ended && !has_own_slot));
     }
 
     /// Serves the first process until it has ended. It calls on `socket` with each program, and `look` is told whether it just has.
@@ -216,6 +225,7 @@ impl Tree {
             }
             look(has_call && is_open);
         }
+        self.follow_first_without_slot();
         let printing = self.ender.note_first_has_ended(&self.audience);
         self.audience.set_standard_error(None);
         printing
@@ -257,7 +267,9 @@ impl Tree {
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.joiners.clear();
         self.programs.keys().for_each(|&slot| self.watch.end(slot));
-        self.ender.finish().and_then(|status| status.try_into().ok()).or(self.job_state.exit_status())
+        let status = self.ender.finish().and_then(|status| status.try_into().ok()).or(self.job_state.exit_status());
+        // One that has stepped down cannot tell its status itself.
+        status.or_else(|| self.job_state.has_first_stepped_down.load(SeqCst).then(|| exit_status_of(&self.first.1))?)
     }
 
     /// Whether the job uses no far memory, and has submitted another that has not started. That one may be waiting for this
@@ -277,13 +289,16 @@ impl Tree {
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
         let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && self.locals.bytes() == 0 && !self.has_new_steps();
-        let period = if is_alone { IDLE_PERIOD } else { DIVIDING_PERIOD };
+        // The heap of one that steps down must go at once, as a container's agent ends with its first process.
+        let period =
+            if is_alone && !self.job_state.has_first_stepped_down.load(SeqCst) { IDLE_PERIOD } else { DIVIDING_PERIOD };
         await_any(&mut events, Some(if self.is_room_awaited() { WAITING_PERIOD } else { period }));
 
         let ended: Vec<_> = self.programs.iter().filter(|(_, it)| it.has_ended()).map(|(&slot, _)| slot).collect();
         ended.into_iter().for_each(|slot| self.retire(slot));
         self.proxy.iter_mut().for_each(|proxy| proxy.tidy(self.audience.members()));
         self.answer_callers();
+        self.follow_first_without_slot();
         self.guardian.end_job_if_killed();
         self.free_heaps();
         // A step may need the room of the one before.
@@ -301,7 +316,11 @@ impl Tree {
         self.callers.extend(std::iter::from_fn(|| door.next_caller()));
         let has_spoken = |it: &mut UnixStream| await_any(&mut [PollFd::new(it, PollFlags::IN)], Some(Duration::ZERO));
         let invited: Vec<_> = self.callers.extract_if(.., has_spoken).filter_map(|caller| door.hear(caller)).collect();
-        for (pid, link, wish) in invited.into_iter().filter(|it| it.0 != self.first.0).collect::<Vec<_>>() {
+        for (pid, link, wish) in invited {
+            // The first process calls here only once it has stepped down.
+            if self.programs.get(&FIRST_SLOT).is_some_and(|it| it.pid == pid && !it.slot.is_leaving.load(SeqCst)) {
+                continue;
+            }
             if !matches!(wish, Wish::Join | Wish::Begin) {
                 self.sync_for(pid, link, wish);
                 continue;
@@ -406,7 +425,7 @@ impl Tree {
             self.locals.leave_out(pid, process, locals::Outsider::InnerJob);
         }
         // Between two of its programs, the first process is still the job's.
-        let stays = index == FIRST_SLOT && !has_ended(&self.first.1, Some(Duration::ZERO));
+        let stays = pid == self.first.0 && !has_ended(&self.first.1, Some(Duration::ZERO));
         self.audience.remove(index, Some(pid).filter(|_| !stays));
         self.watch.end(index);
         let job_goes_on = index != FIRST_SLOT || stays || self.job_state.has_spawned() && !self.job_state.is_closed();
@@ -415,7 +434,7 @@ impl Tree {
             self.guardian.bequeath(heap);
             self.free_heaps();
         }
-        slot.clear(if stays { pid } else { 0 });
+        slot.clear(if stays && index == FIRST_SLOT { pid } else { 0 });
         self.checkpoint.erase(Key::ProcessSlot(index));
     }
 

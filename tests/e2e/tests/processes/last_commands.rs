@@ -1,0 +1,164 @@
+//! Whatever may run as a step may also take the place of the job's first process, as a shell's last command does.
+
+use std::process::Command;
+use std::time::Duration;
+
+use farside_cluster::directory::EndedJob;
+use farside_e2e::{Cluster, Run, Signal, command, scratch, skip, wait_for, wait_until};
+use tempfile::TempDir;
+
+const WORK: &str = "/usr/bin/python3 -c 'print(len(b\"x\" * (150 << 20)))'";
+const WORKS_OUTPUT: &str = "157286400\n";
+/// It takes so many MiB, prints its process id, waits for the end of its input, and exits with 7.
+const TOOL: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    size_t bytes = (count > 1 ? atol(words[1]) : 0) << 20;
+    static char *volatile kept;
+    memset(kept = malloc(bytes), 1, bytes);
+    printf("tool %d\n", getpid()), fflush(stdout);
+    while (getchar() != EOF) {}
+    return 7;
+}"#;
+
+/// A folder in which `build` has run, with the source `tool.c`.
+fn built(build: &str) -> TempDir {
+    let folder = scratch();
+    std::fs::write(folder.path().join("tool.c"), TOOL).unwrap();
+    command("sh").args(["-ec", build]).current_dir(&folder).success();
+    folder
+}
+
+fn static_tool() -> TempDir {
+    built("clang-22 -static tool.c -o tool")
+}
+
+fn job(cluster: &Cluster, folder: &TempDir, script: &str) -> Command {
+    let mut job = cluster.run(&["--local-memory=96MiB", "--name=nightly", "--stats=stats.json"], "bash");
+    job.args(["-c", script]).current_dir(folder).env("ASAN_OPTIONS", "detect_leaks=0");
+    job
+}
+
+fn cluster() -> Cluster {
+    Cluster::start(3, "256MiB")
+}
+
+/// Insists that the tool has run in the job's first process, after the work, and that the statistics have the work's figures.
+#[track_caller]
+fn assert_runs_last(cluster: &Cluster, folder: &TempDir, last_command: &str) {
+    let job = job(cluster, folder, &format!("{WORK} && {last_command}")).start();
+    let expected = format!("{WORKS_OUTPUT}tool {}\n", job.pid());
+    let outcome = job.finish();
+    assert_eq!((outcome.status, &outcome.stdout), (7, &expected), "{last_command}: {outcome:#?}");
+    let stats = std::fs::read(folder.path().join("stats.json")).unwrap();
+    let stats: serde_json::Value = serde_json::from_slice(&stats).unwrap();
+    assert!(stats["cut_short"] == false && stats["written_bytes"].as_u64() > Some(0), "{last_command}: {stats:#}");
+    wait_until("the job's end", || cluster.status().jobs.is_empty() && cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn a_program_that_cannot_be_far_runs_as_the_last_command() {
+    let folder = built(
+        "clang-22 -static tool.c -o static; clang-22 tool.c -o setuid; chmod u+s setuid
+        gcc -fsanitize=address tool.c -o sanitized; gcc -static-libasan -fsanitize=address tool.c -o linked",
+    );
+    let cluster = cluster();
+    for last_command in ["./static", "exec ./setuid", "env A=1 ./sanitized", "PATH=/none:. /usr/bin/env linked"] {
+        assert_runs_last(&cluster, &folder, last_command);
+    }
+}
+
+#[test]
+fn a_step_or_a_last_command_may_preload_a_sanitizer() {
+    let (cluster, folder) = (cluster(), built("gcc tool.c -o tool"));
+    let tool = "LD_PRELOAD=$(gcc -print-file-name=libasan.so) ./tool";
+    assert!(job(&cluster, &folder, &format!("{tool}; echo status $?")).success().ends_with("status 7\n"));
+    assert_runs_last(&cluster, &folder, &tool.replace("./tool", "exec ./tool"));
+}
+
+#[test]
+fn the_last_command_may_enter_namespaces_and_become_another_user() {
+    let (cluster, folder) = (cluster(), built("clang-22 tool.c -o tool; chmod 777 ."));
+    for wrapper in ["unshare -r", "unshare -n", "unshare -rn", "unshare -p", "setpriv --reuid=65534"] {
+        if command("sh").args(["-c", &format!("{wrapper} ./tool")]).current_dir(&folder).finish().status != 7 {
+            skip(&format!("this machine forbids `{wrapper}`"));
+            continue;
+        }
+        assert_runs_last(&cluster, &folder, &format!("{wrapper} ./tool"));
+    }
+}
+
+#[test]
+fn a_local_last_command_frees_the_shells_heap_and_stays_the_jobs() {
+    let (cluster, folder) = (cluster(), static_tool());
+    let mut job = job(&cluster, &folder, "printf -v kept %20000000s; echo filled; read _; exec ./tool 64").start();
+    job.wait_for_output("filled");
+    assert!(cluster.status().used_bytes() > 0);
+    job.send_line("");
+    job.wait_for_output("tool");
+    wait_until("the heap's release", || cluster.status().used_bytes() == 0);
+    wait_until("the word of its size", || job.stderr().contains("MiB of local memory"));
+    // The agent takes what has ended off the record within two of its looks.
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(cluster.directory().jobs().unwrap().leased[0].has_unseen_processes);
+    cluster.run(&["--local-memory=48MiB", "--replaces=nightly"], "true").success();
+    assert!(!job.is_running());
+}
+
+#[test]
+fn a_local_last_command_takes_the_jobs_signals() {
+    let (cluster, folder) = (cluster(), static_tool());
+    for is_cancelled in [false, true] {
+        let mut job = job(&cluster, &folder, "exec ./tool").start();
+        job.wait_for_output("tool");
+        if is_cancelled {
+            cluster.farside(&["cancel", "nightly"]).success();
+        } else {
+            job.signal(Signal::TERM);
+        }
+        assert_eq!(job.wait(), 143);
+        wait_until("the job's end", || cluster.status().jobs.is_empty());
+    }
+}
+
+#[test]
+fn the_history_has_a_local_last_commands_status() {
+    let release = command("uname").arg("-r").success();
+    if Vec::from_iter(release.split('.').take(2).map(|number| number.parse::<u32>().unwrap())) < vec![6, 15] {
+        return skip("only its parent can learn a process's status before Linux 6.15");
+    }
+    let (cluster, folder) = (cluster(), static_tool());
+    assert_eq!(job(&cluster, &folder, "exec ./tool").finish().status, 7);
+    let ended: EndedJob = wait_for("the job's history", || cluster.directory().history().unwrap().pop());
+    assert_eq!(ended.status, Some(7));
+}
+
+#[test]
+fn a_first_process_whose_exec_of_a_local_program_fails_stays_far() {
+    let (cluster, folder) = (cluster(), static_tool());
+    let script = "import os
+kept, busy = b'x' * (150 << 20), open('tool', 'a')
+try: os.execv('tool', ['tool'])
+except OSError as error: print(error.strerror, kept.count(b'x'), len(b'y' * (50 << 20)))";
+    let mut job = cluster.run(&["--local-memory=64MiB"], "/usr/bin/python3");
+    let outcome = job.args(["-c", script]).current_dir(&folder).start().finish_measured();
+    assert_eq!(outcome.success_within(64), "Text file busy 157286400 52428800\n");
+}
+
+#[test]
+fn a_step_that_gains_no_privileges_is_named() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("only root can make a program of another group");
+    }
+    let (cluster, folder) = (cluster(), built("cp /usr/bin/id id; chgrp 4321 id; chmod 2755 id"));
+    for (script, is_named) in [("./id -g; true", true), ("exec ./id -g", true), ("id -g; true", false)] {
+        let mut job = cluster.command("setpriv");
+        job.args(["--bounding-set=-sys_admin", "farside", "run", "--local-memory=96MiB", "sh", "-c", script]);
+        let outcome = job.current_dir(&folder).finish();
+        assert_eq!(outcome.stderr.contains("./id is setuid or setgid"), is_named, "{script}: {outcome:#?}");
+        assert_eq!(outcome.success(), "0\n");
+    }
+}
