@@ -18,6 +18,7 @@ Only the last was built. The others were weighed by reading, and have no numbers
 
 `stepping_down.rs` writes the final statistics, marks the process slot as leaving, and takes a step's way through `exec`, which puts a local program on record for reruns. The agent frees the heap when the link hangs up.
 If the `exec` fails, the mark is taken back and nothing else has changed. A small first process that calls `unshare` steps down by a step's retreat.
+For other refused calls, such as a strict seccomp filter, only a program does so that began after the job had started others. The job's real program is better told than left local.
 
 The agent had taken the first process for one with a runtime in four places. It now measures it, keeps it on record as unseen, lets it join as a step, and takes its part in an ending.
 
@@ -33,4 +34,5 @@ A job that never calls `exec` pays one `stat` at its start. Each `exec` of the f
 - Only a parent can learn a status before Linux 6.15, so the history then has none. The status in `/proc` was rejected: it reads as 0 to whoever may not trace the process, which is just the setuid case.
 - A program without the runtime cannot be made to exit with Farside's status, and is killed.
 - A container's first process cannot say goodbye to the lenders. Saying it before the `exec` was rejected: the arguments may be far, the `exec` may fail, and the job still runs.
+  The first version so left a pod's reservation behind. The agent now gives that back before the `exec`: first in the job's entry, for when it told only the lenders, the next job restored it from there. The old heap is freed just after it, which a program that ends within milliseconds can outrun.
 - An `exec` by a bare instruction is still refused in the first process. Its outcome is unknown to the runtime, and a program that could be far would silently be local.

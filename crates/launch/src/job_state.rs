@@ -54,6 +54,8 @@ pub struct SharedJobState {
     pub has_had_workers: AtomicBool,
     /// The first process has gone on as a step, so it neither ends the job nor tells its status.
     pub has_first_stepped_down: AtomicBool,
+    /// It may have the job's reservation given back before that.
+    pub early_release: crate::EarlyRelease,
     /// The most that the heaps have had on lenders together.
     pub peak_reserved_bytes: AtomicU64,
     /// The most that they would have had with an allocation that was refused. 0 if none was.

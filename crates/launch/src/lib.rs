@@ -7,6 +7,7 @@
 //!
 //! **Invariant:** this crate knows nothing of etcd or of far addresses.
 
+mod early_release;
 mod enquiry;
 mod feed;
 pub mod forks;
@@ -26,6 +27,7 @@ mod stats;
 mod sums;
 mod unseen;
 
+pub use early_release::{EarlyRelease, ReleaseStage};
 pub use enquiry::Enquiry;
 pub use farside_wire::Member;
 pub use feed::{Event, Feed, Hold, Report};

@@ -84,10 +84,10 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
 /// Gives the process that `farside run` became its heap at once.
 fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
     job::check_addresses()?;
-    stepping_down::prepare();
     descriptors::open_shelter();
     let admission = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
     let (job_state, filters) = (admission.job_state, sandboxes::count_filters());
+    stepping_down::prepare(job_state);
     job_state.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
     if filters != 1 {

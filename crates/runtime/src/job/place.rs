@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
-use farside_launch::{Invitation, Member, ProcessSlot, SharedJobState};
+use farside_launch::{Invitation, Member, ProcessSlot, ReleaseStage, SharedJobState};
 use farside_shelter::Step;
 use farside_store::Whole;
 use rustix::process::{WaitId, WaitIdOptions};
@@ -17,6 +17,8 @@ use crate::c_library::glibc::say;
 
 /// The longest that a child waits for its first share. Its agent may have been killed.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that the first process waits for its job's reservation to be given back.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An exit that takes longer halts the program's other threads.
 const PROMPT_TIME: Duration = Duration::from_millis(50);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
@@ -103,6 +105,26 @@ impl Place {
             false => self.is_far() && !self.job_state.has_young() && close(|_| true),
         };
         is_last || std::process::id() == 1 || self.is_first() && self.job_state.is_closed()
+    }
+
+    /// Call it before the first process becomes a local program. If its container ends with that, so does the agent, and nobody would
+    /// be left to give the job's reservation back. So that is done now, unless another process could use it.
+    pub(crate) fn release_before_container_ends(&self) {
+        let SharedJobState { early_release, ending, unseen, .. } = self.job_state;
+        let is_due = early_release.is_at(ReleaseStage::Reserved)
+            && (std::process::id() == 1 || self.may_end_its_container())
+            && !super::are_workers_forbidden()
+            && farside_shelter::is_last_process(ending, || true);
+        if !is_due {
+            return;
+        }
+        early_release.advance(ReleaseStage::Reserved, ReleaseStage::Wanted);
+        // This has to be done in any case, and wakes the agent's thread that keeps the entry.
+        unseen.announce(farside_gate::is_behind_gate);
+        let start = Instant::now();
+        while !early_release.is_at(ReleaseStage::Nothing) && start.elapsed() < RELEASE_TIMEOUT {
+            std::thread::sleep(POLL_PERIOD);
+        }
     }
 
     /// Whether no other process is left that could come to need far memory.

@@ -76,7 +76,10 @@ unsafe fn replace(
     // SAFETY: the list has been found readable.
     let must_step_down = || unsafe { stepping_down::is_needed_for(job, &program, environment) };
     if thread.inside(|| !is_for_another_job(&given, handover) && may_succeed() && must_step_down()) {
-        thread.inside(|| stepping_down::begin(job));
+        thread.inside(|| {
+            stepping_down::begin(job);
+            job.place.release_before_container_ends();
+        });
         let (failure, error) = (exec(environment), errno());
         stepping_down::cancel(job);
         drop(turn);

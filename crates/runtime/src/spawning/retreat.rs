@@ -30,6 +30,8 @@ pub(crate) fn retreat() -> bool {
 /// Like [`retreat`], but the first process may [step down](stepping_down) for it, if that has little in far memory.
 pub(crate) fn retreat_or_step_down() -> bool {
     let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.is_first()) else { return retreat() };
+    // One of our threads that has yet to begin would count as the program's.
+    Thread::current().inside(own_threads::await_starts);
     if !job::has_little_far_memory(job) || !Thread::current().inside(pthread::is_only_thread) {
         return false;
     }
@@ -39,6 +41,11 @@ pub(crate) fn retreat_or_step_down() -> bool {
         stepping_down::cancel(job);
     }
     has_retreated
+}
+
+/// Like [`retreat`], for a call that is otherwise refused. A script's last command may make it, as the steps before it may.
+pub(crate) fn retreat_to_allow() -> bool {
+    if stepping_down::is_last_command() { retreat_or_step_down() } else { retreat() }
 }
 
 fn retreat_if(is_small: fn(&job::Job) -> bool) -> bool {

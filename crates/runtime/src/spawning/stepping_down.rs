@@ -5,9 +5,10 @@
 use std::net::TcpStream;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use farside_launch::SharedJobState;
 use rustix::fs::Access;
 use rustix::process::{Uid, getegid, geteuid, getgid, getuid};
 use rustix::thread::{CapabilitySet, capability_is_in_ambient_set};
@@ -23,9 +24,18 @@ const MAX_CALLS: usize = 4;
 /// The user and the namespace of networks that this program began with.
 static BEGINNING: OnceLock<(Uid, Option<u64>)> = OnceLock::new();
 
+/// The job had started others before this program.
+static IS_LATE: AtomicBool = AtomicBool::new(false);
+
 /// Call it in the first process, before the program runs.
-pub(crate) fn prepare() {
+pub(crate) fn prepare(job_state: &SharedJobState) {
+    IS_LATE.store(job_state.has_spawned(), SeqCst);
     BEGINNING.get_or_init(|| (geteuid(), network_namespace()));
+}
+
+/// Whether the first process's program is a script's last command, and not what the job began with, or what a wrapper has started.
+pub(super) fn is_last_command() -> bool {
+    IS_LATE.load(SeqCst)
 }
 
 fn network_namespace() -> Option<u64> {

@@ -98,7 +98,7 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
 }
 
 fn refuse_bare_fork(name: &str) -> Verdict {
-    if crate::spawning::retreat::retreat() {
+    if crate::spawning::retreat::retreat_to_allow() {
         return Verdict::Proceed;
     }
     say(format_args!(

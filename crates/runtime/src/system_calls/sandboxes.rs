@@ -13,7 +13,7 @@ use crate::c_library::glibc::{exit_now, read_memory, say};
 use crate::c_library::limits;
 use crate::job::{JOB, Job};
 use crate::signalling::signals::SIGSETXID;
-use crate::spawning::retreat::retreat;
+use crate::spawning::retreat::{retreat, retreat_to_allow};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 
@@ -131,7 +131,7 @@ pub(crate) fn serve(call: &Call) -> Verdict {
     if new_limit.as_ref().is_some_and(|it| it.resource == libc::RLIMIT_NOFILE && it.new[1] < libc::FD_SETSIZE as u64) {
         retreat();
     }
-    objection.filter(|_| Mode::get() == Mode::Far && !retreat()).map_or_else(proceed, |objection| {
+    objection.filter(|_| Mode::get() == Mode::Far && !retreat_to_allow()).map_or_else(proceed, |objection| {
         say(format_args!("refused {objection}"));
         Verdict::Return(Err(libc::EPERM))
     })

@@ -107,7 +107,7 @@ pub(crate) fn start(place: fn(&Call) -> Option<Verdict>) -> Result<&'static Gate
 
 fn refuse_foreign() -> Verdict {
     static SAID: Once = Once::new();
-    if retreat::retreat() {
+    if retreat::retreat_to_allow() {
         return Verdict::Proceed;
     }
     SAID.call_once(|| {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use farside_cluster::admission::listing::Listing;
 use farside_cluster::reruns::permit::ASKING_PAUSE;
-use farside_launch::{SharedJobState, Unseen};
+use farside_launch::{ReleaseStage, SharedJobState, Unseen};
 
 use super::permit::Permit;
 use super::tree::Locals;
@@ -40,9 +40,13 @@ impl Recorder {
         unseen.begin_hearing();
         // An earlier agent may have died between the two steps of a change.
         self.permit.with(|permit| permit.set_unseen(unseen.is_on_record()));
+        if self.listing.record().reserved_bytes > 0 {
+            self.job_state.early_release.advance(ReleaseStage::Nothing, ReleaseStage::Reserved);
+        }
         thread::spawn(move || {
             let mut before = Vec::new();
             loop {
+                self.unlist_reservation_if_wanted();
                 let starts = unseen.starts();
                 if unseen.is_on_record() {
                     thread::sleep(PERIOD);
@@ -67,11 +71,26 @@ impl Recorder {
         });
     }
 
+    fn is_in_etcd(&self) -> bool {
+        matches!(self.listing.lock().outcome(), Some(Ok(())))
+    }
+
+    /// Takes the first step of an [early release](farside_launch::EarlyRelease), which comes before an unseen process.
+    fn unlist_reservation_if_wanted(&self) {
+        let (release, began) = (&self.job_state.early_release, Instant::now());
+        if release.is_at(ReleaseStage::Wanted) {
+            self.listing.edit(|record| record.reserved_bytes = 0);
+            while !self.is_in_etcd() && began.elapsed() < PERIOD {
+                thread::sleep(WRITE_PAUSE);
+            }
+            release.advance(ReleaseStage::Wanted, ReleaseStage::Unlisted);
+        }
+    }
+
     fn put_on_record(&self) {
         let generation = self.permit.with(|permit| permit.set_unseen(true));
-        let is_in_etcd = || matches!(self.listing.lock().outcome(), Some(Ok(())));
         let mut asked_at = Instant::now();
-        while !is_in_etcd() && !self.permit.with(|permit| permit.is_on_record(generation)) {
+        while !self.is_in_etcd() && !self.permit.with(|permit| permit.is_on_record(generation)) {
             if asked_at.elapsed() >= ASKING_PAUSE {
                 asked_at = Instant::now();
                 self.permit.ask_lenders(Duration::ZERO);

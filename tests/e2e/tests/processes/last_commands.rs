@@ -162,3 +162,34 @@ fn a_step_that_gains_no_privileges_is_named() {
         assert_eq!(outcome.success(), "0\n");
     }
 }
+
+#[test]
+fn a_job_that_farside_has_to_end_takes_its_local_last_command_along() {
+    let (cluster, folder) = (Cluster::start(3, "64MiB"), static_tool());
+    let script = "(until [ -e begun ]; do sleep .1; done; /usr/bin/python3 -c 'bytearray(500 << 20)') & exec ./tool";
+    let mut job = cluster.run(&["--local-memory=96MiB", "--exit-if-full"], "bash");
+    let mut job = job.args(["-c", script]).current_dir(&folder).start();
+    job.wait_for_output("tool");
+    std::fs::write(folder.path().join("begun"), "").unwrap();
+    assert_eq!(job.wait(), 137);
+    assert!(job.stderr().contains("refused an allocation"), "{}", job.stderr());
+    assert_eq!(wait_for("the job's history", || cluster.directory().history().unwrap().pop()).status, Some(75));
+}
+
+#[test]
+fn a_container_that_ends_with_a_local_last_command_leaves_no_reservation() {
+    const CONTAINER: [&str; 3] = ["-pf", "--kill-child", "--mount-proc"];
+    if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return skip("there are no namespaces of processes");
+    }
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), static_tool());
+    let run = "farside run --local-memory=96MiB --reserve=100MiB --reserve-timeout=60s bash -c '/bin/true && ./tool'";
+    for script in [format!("exec {run}"), format!("{run}; exit")] {
+        let mut container = cluster.command("unshare");
+        let mut job = container.args(CONTAINER).args(["sh", "-c", &script]).current_dir(&folder).start();
+        job.wait_for_output("tool");
+        wait_until("the reservation's end", || !cluster.farside(&["status"]).success().contains("held for reserv"));
+        job.close_input();
+        assert_eq!(job.wait(), 7);
+    }
+}

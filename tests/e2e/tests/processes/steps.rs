@@ -49,6 +49,13 @@ fn a_small_child_has_all_the_numbers_under_a_hard_limit() {
 }
 
 #[test]
+fn a_small_last_command_may_do_what_a_small_step_may() {
+    for deeds in ["bare_fork", "no_network", "own_files", "files=10 open_all"] {
+        as_in_a_plain_run("/bin/true", &[FIRST], deeds);
+    }
+}
+
+#[test]
 fn limits_on_memory_count_the_programs_own() {
     for limit in ["addresses", "data"] {
         let deeds = format!("{limit}=300 share=20 thread fill=301 map=301 local exec {limit} fill=301");

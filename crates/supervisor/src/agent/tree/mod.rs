@@ -21,7 +21,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use farside_launch::{Door, Link, ProcessSlot, Settings, SharedJobState, Wish};
+use farside_launch::{Door, Link, ProcessSlot, ReleaseStage, Settings, SharedJobState, Wish};
 use farside_wire::{JobId, Member, Whole};
 use rustix::event::{PollFd, PollFlags};
 
@@ -223,12 +223,22 @@ impl Tree {
                 Some(Err(_)) => is_open = false,
                 _ => self.turn(call.into_iter().chain([PollFd::new(&*process, PollFlags::IN)]).collect()),
             }
+            self.release_if_wanted();
             look(has_call && is_open);
         }
         self.follow_first_without_slot();
         let printing = self.ender.note_first_has_ended(&self.audience);
         self.audience.set_standard_error(None);
         printing
+    }
+
+    /// Gives the job's reservation back, if the first process is about to become a local program that this agent will not outlive.
+    fn release_if_wanted(&self) {
+        let release = &self.job_state.early_release;
+        if release.is_at(ReleaseStage::Unlisted) {
+            farside_cluster::admission::release(self.settings.job, self.audience.listed(), &self.settings.secret);
+            release.advance(ReleaseStage::Unlisted, ReleaseStage::Nothing);
+        }
     }
 
     /// Then serves those that it has left, until the last has ended.
