@@ -32,6 +32,18 @@ In a simulated nest, a disturbance of 0.15 s kept a loop without a plan in its g
 | Count every long report of an original version | Written, and withdrawn before it ran. A sweep of 100 µs that is called once a second would have been charged with the second. So only a stretch whose entry was timed counts |
 | Give each record an age | Not built. Halving needs no new key in the file |
 
+## Measured
+
+On a machine with a load of 500, so only the counts say much. `bench/regress --core` found its three programs no worse than on record. At 1 GiB, 12% local and two threads, in two runs each:
+
+| | b145d9d3 | After |
+|---|---|---|
+| `seller-trust` | 15.3, 15.3 s; 3.1 GB read | 23.1, 16.1 s; 3.0 and 2.9 GB |
+| Its `generate` leaves its plan after | 15 and 7 million iterations | 8 million (the first run) |
+| `basket-affinity` | 8.7, 8.8 s; 1.3 GB read | 15.2, 10.4 s; 1.3 and 1.2 GB |
+
+The runs did not alternate, and the later ones shared their cores with tests. They should be timed again on a quiet machine.
+
 ## What it costs
 
 A loop that was right to leave its plan now loses about 3% to tries, and a change of home for each. There are few, as each term is twice as long as the last. A loop that never leaves pays nothing.

@@ -201,7 +201,7 @@ impl Meter {
         let has_run_long = report.running > TURN + report.in_runtime + report.looking_ahead && report.iterations > 1;
         let was_absent = has_run_long || has_run_others && ended.now - self.began.now > TURN;
         let counts = stretch == Stretch::Unbroken || !self.is_first && !was_absent;
-        if counts && !self.governed.is_unsettled(self.job.cache) {
+        if counts && !self.governed.is_unsettled(self.job.cache, ended.now) {
             self.governed.report(&self.job.config.governing, self.way, &report);
         }
         self.apply_sharing();

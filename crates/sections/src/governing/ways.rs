@@ -1,6 +1,7 @@
 //! The ways in which one nest can run, and the one that is chosen.
 
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
 
 use farside_abi::{Kind, Section, Switching};
 use farside_cache::{Cache, Usage};
@@ -81,12 +82,12 @@ impl Governed {
     }
 
     /// Whether the job is adapting to a new budget, so that a report says nothing of the nest. The governor then starts afresh.
-    pub fn is_unsettled(&self, cache: &Cache) -> bool {
+    pub fn is_unsettled(&self, cache: &Cache, now: Duration) -> bool {
         let held_bytes = || {
             let Usage { pinned_bytes, mapped_bytes, fallback_bytes, buffer_bytes, .. } = cache.usage();
             pinned_bytes + mapped_bytes + fallback_bytes + buffer_bytes
         };
-        let is_unsettled = self.budget.lock().is_unsettled(cache.budget_bytes(), held_bytes);
+        let is_unsettled = self.budget.lock().is_unsettled(now, cache.budget_bytes(), held_bytes);
         if is_unsettled {
             self.escape.lock().start_afresh();
         }
@@ -143,8 +144,6 @@ fn spent(loops: &[LoopStats], site: &str, way: Way) -> Spent {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// A nest of one section, after a second in which each iteration has waited.
