@@ -67,25 +67,26 @@ impl Standstill {
     /// Starts the thread. `inherited` has the processes that an earlier agent has left stopped.
     pub fn enforce(self, mut inherited: Option<Vec<u32>>) {
         thread::spawn(move || {
-            let (mut looks, mut earlier_work) = (0, None);
+            let (mut looks, mut earlier_work, mut was_suspended) = (0, None, false);
             while !self.is_job_ending() {
                 self.job_state.set_permit(self.permit.rest());
                 looks = if self.permit.is_valid() { 0 } else { looks + 1 };
                 if self.permit.rest() > TERM / 2 {
-                    earlier_work = None;
+                    (earlier_work, was_suspended) = (None, false);
                 } else if earlier_work.is_none() {
                     earlier_work = Some(self.work());
                 }
                 if looks >= MAX_LOOKS || inherited.is_some() {
                     // A program that sleeps needs no data, and outlives any outage. What an earlier agent has seen of it is lost.
                     let has_worked = earlier_work.take().is_some_and(|work| work != self.work());
-                    if has_worked || self.watch.stalled_since().is_some() {
+                    // The data of a job that was suspended may have moved, and only etcd can say where to.
+                    if !was_suspended && (has_worked || self.watch.stalled_since().is_some()) {
                         self.bound_by_the_timeout();
                     }
                     // A tracer lets go as its thread ends.
                     thread::scope(|scope| _ = scope.spawn(|| self.hold(inherited.take())));
                 }
-                thread::sleep(PERIOD);
+                was_suspended |= oversleeps();
             }
         });
     }
@@ -176,7 +177,9 @@ impl Standstill {
                     }
                     looked_at = Some(Instant::now());
                 }
-                thread::sleep(PERIOD);
+                if oversleeps() {
+                    return;
+                }
             }
         });
     }
@@ -223,6 +226,13 @@ impl Held {
         }
         family::signal(&self.stopped, Signal::KILL);
     }
+}
+
+/// Sleeps for a period, and says whether this agent was suspended meanwhile.
+fn oversleeps() -> bool {
+    let began = Instant::now();
+    thread::sleep(PERIOD);
+    began.elapsed() >= TERM / 2
 }
 
 fn stop(pid: u32) {

@@ -42,6 +42,21 @@ fn hide_port(cluster: &Cluster) {
     wait_until("that lease to lapse too", || directory.jobs().is_ok_and(|jobs| jobs.leased.is_empty()));
 }
 
+/// Has the port of an agent refuse all calls, as a firewall may.
+fn close_port(agent: u32) {
+    const SCRIPT: &str = "import ctypes, os, socket, sys
+PIDFD_GETFD, process = 438, os.pidfd_open(int(sys.argv[1]))
+for number in os.listdir(f'/proc/{sys.argv[1]}/fd'):
+    try:
+        port = socket.socket(fileno=ctypes.CDLL(None).syscall(PIDFD_GETFD, process, int(number), 0))
+    except (OSError, ValueError):
+        continue
+    if port.family == socket.AF_INET and port.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+        port.shutdown(socket.SHUT_RD)
+        print('closed')";
+    assert_eq!(farside_e2e::command("python3").args(["-c", SCRIPT, &agent.to_string()]).success(), "closed\n");
+}
+
 /// Cuts just these processes off from both lenders.
 fn turn_away(cluster: &Cluster, processes: &[u32]) {
     for lender in 0..2 {
@@ -372,14 +387,13 @@ fn lenders_do_not_announce_the_exit_of_a_job_that_holds_its_lease_although_its_p
     container.wait_for_output("ready");
     let directory = cluster.directory();
     let job = directory.jobs().unwrap().leased.remove(0);
-    // The lenders keep an entry that outranks the agent's own, and call a port that refuses.
-    let hidden = JobRecord { agent_address: Some((cluster.address(0).ip(), 1).into()), generation: 1 << 32, ..job };
-    directory.list_again(&hidden).unwrap();
-    std::thread::sleep(Duration::from_secs(2));
+    close_port(cluster.agents()[0]);
+    // A job says no goodbye while it has a child that has only just started.
+    std::thread::sleep(Duration::from_secs(4));
     container.send_line("");
     container.wait_for_output("ended");
     std::thread::sleep(Duration::from_secs(8));
-    assert!(!directory.has_exited(hidden.id).unwrap());
+    assert!(!directory.has_exited(job.id).unwrap());
 }
 
 #[test]

@@ -163,6 +163,29 @@ fn a_job_that_computes_as_it_loses_etcd_and_its_data_ends_at_its_timeout() {
     job.finish().failure(69, &["unreachable"]);
 }
 
+/// Its data may have moved meanwhile.
+#[test]
+fn a_job_that_wakes_without_etcd_and_its_lenders_outwaits_its_timeout() {
+    const PROGRAM: &str =
+        "kept = b'x' * (96 << 20)\nprint('ready', flush=True)\nwhile True: __import__('time').sleep(0.1)";
+    let cluster = Cluster::proxied(2, "256MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job =
+        cluster.run(&["--local-memory=64MiB", "--unreachable-timeout=15s", &through_proxy], "/usr/bin/python3");
+    let job = job.args(["-c", PROGRAM]).start();
+    job.wait_for_output("ready");
+    std::thread::sleep(Duration::from_secs(2));
+    let processes = [job.pid(), cluster.agents()[0]];
+    processes.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    set_cut(&cluster, &etcd, true);
+    std::thread::sleep(Duration::from_secs(11));
+    processes.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    job.wait_for_output("stands still");
+    std::thread::sleep(Duration::from_secs(20));
+    set_cut(&cluster, &etcd, false);
+    job.wait_for_output("has not been replaced");
+}
+
 #[test]
 fn a_job_that_stands_still_can_be_interrupted_or_killed() {
     let cluster = Cluster::proxied(2, "64MiB");
