@@ -34,7 +34,7 @@ We began from a design on paper, with a small exhaustive model. These are the pl
 ## The simulator
 
 [It](../crates/cluster/tests/reruns/world.rs) runs the four real machines, and models the steps that drive them. Its four stories have crashes, pauses, one-sided cuts, partitions, late messages, reboots, new pods, retired hosts, unequal racks, replaced and suspended agents, static steps, and an etcd that is down, empty or old.
-A seed of all four takes about 10 ms in a debug build. CI runs 1,000, and the soak 100,000.
+A seed of all four takes about 30 ms in a debug build on a busy machine. CI runs 1,000, and the soak 100,000.
 
 - **Writing it** showed two holes before it ran. A lender could write a lost order back before the rerun looked, and so hide a gap in which etcd had said yes: the rerun now notices that the order's lease has changed. And a witness that crashed, and whose successor then left in good order, had nobody to speak for it.
 - **Seed 56,537** showed that the cure of the second was not enough: the entry that named the crashed witness was written only after the successor had left. A lender now notes its predecessor's end when it registers.
@@ -54,11 +54,12 @@ The first fix, that any sign of running outranks a stop, took every suspended jo
 - The rerun of a job that was killed with its helpers waits 17 s even days later. Before, any `status` in between spared it that.
 - With racks of seven hosts and one, a job has two witnesses, and its rerun needs both.
 - The protocol changes.
-- The crates `cluster` and `supervisor` were to end smaller, and have grown by about 700 lines: pleas, dormant entries and the keeper are new.
+- The crates `cluster` and `supervisor` were to end smaller, and have grown by about 800 lines: pleas, dormant entries and the keeper are new.
 
 ## What is left
 
 - A frozen job that is out of reach, as before.
+- The tour `replaced-jobs` passed on seed 802011 and failed on seed 1. There the old job had ended and its memory was free, but the rerun's reservation [found no room](bugs/reservation-waits-for-another-jobs-extra-copies.md) beside a partitioned lender.
 - A host is taken to be cut off whole: any lender on it speaks for a witness there.
 - After etcd's loss, some lender on its side must remember the job. If etcd loses its data in the moment in which a rerun starts, the job may get one more permit.
 - If half of a dead job's witnesses have crashed since, what it told them of static steps is lost. A rerun on another machine then waits while the old machine is up, until `farside cancel --forget`.
