@@ -68,7 +68,7 @@ impl Tunnel {
             let preface = key.heap().into_iter().flat_map(|heap| [HEAP_MARK].into_iter().chain(heap.0.to_le_bytes()));
             tcp::send_opening(socket, &Vec::from_iter(preface.chain(tunnel.take_output()?)))?;
             Ok(Box::new(tunnel))
-        })?
+        })
     }
 
     /// The lender's end. It has to read before it writes.
@@ -154,7 +154,7 @@ impl Tunnel {
             let may_make_keys = self.renewal.as_ref().is_some_and(|it| was_handshaking || it.may_have_key_update);
             let bytes = self.tls.read_tls(&mut self.incoming)?;
             let mut process = || self.tls.process_new_packets();
-            if let Err(error) = if may_make_keys { on_own_stack(process)? } else { process() } {
+            if let Err(error) = if may_make_keys { on_own_stack(process) } else { process() } {
                 if was_handshaking {
                     // The alert lets a lender count a caller with another secret. The connection ends in any case.
                     let _ = tcp::send_opening(socket, &self.take_output()?);
@@ -196,7 +196,7 @@ impl Tunnel {
         loop {
             while !rest.is_empty() && self.outgoing.len() < BATCH_BYTES / RECORD_BYTES {
                 if self.renewal.as_mut().is_some_and(Renewal::is_due_before_write) {
-                    on_own_stack(|| self.tls.refresh_traffic_keys())?.map_err(io::Error::other)?;
+                    on_own_stack(|| self.tls.refresh_traffic_keys()).map_err(io::Error::other)?;
                 }
                 let plain_bytes = self.tls.writer().write_vectored(rest)?;
                 IoSlice::advance_slices(&mut rest, plain_bytes);

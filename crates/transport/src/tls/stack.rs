@@ -1,7 +1,8 @@
 //! A stack for the handshake, which is deep. It runs on whichever of the program's threads first needs a connection.
 
 use std::cell::Cell;
-use std::io;
+use std::ffi::c_void;
+use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr;
 
@@ -19,20 +20,58 @@ pub fn is_handling_keys() -> bool {
     IS_HANDLING_KEYS.get()
 }
 
-/// Runs `work` on a fresh stack. It makes its own system calls: in a job, the C library's would reach the far heap.
-/// The gate stops none of them, as its thread may be waiting for this one.
-pub(super) fn on_own_stack<T>(work: impl FnOnce() -> T) -> io::Result<T> {
-    let (bytes, access) = (GUARD_BYTES + STACK_BYTES, MprotectFlags::READ | MprotectFlags::WRITE);
-    // SAFETY: the mapping is new, aligned, and ours until it is unmapped; and no panic unwinds out of it.
-    let outcome = unsafe {
-        let guard = mmap_anonymous(ptr::null_mut(), bytes, ProtFlags::empty(), MapFlags::PRIVATE | MapFlags::STACK)?;
-        let outcome = mprotect(guard.byte_add(GUARD_BYTES), STACK_BYTES, access).map(|()| {
-            IS_HANDLING_KEYS.set(true);
-            psm::on_stack(guard.cast::<u8>().add(GUARD_BYTES), STACK_BYTES, || catch_unwind(AssertUnwindSafe(work)))
-        });
-        IS_HANDLING_KEYS.set(false);
-        libc::syscall(libc::SYS_munmap, guard, bytes);
-        outcome?
-    };
-    Ok(outcome.unwrap_or_else(|panic| resume_unwind(panic)))
+/// Runs `work` on a fresh stack.
+pub(super) fn on_own_stack<T>(work: impl FnOnce() -> T) -> T {
+    IS_HANDLING_KEYS.set(true);
+    let stack = Stack::new();
+    // SAFETY: the stack is aligned, and nobody else's until it is dropped; and no panic unwinds out of it.
+    let outcome = unsafe { psm::on_stack(stack.bottom(), STACK_BYTES, || catch_unwind(AssertUnwindSafe(work))) };
+    drop(stack);
+    IS_HANDLING_KEYS.set(false);
+    outcome.unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+enum Stack {
+    /// A mapping of its own, which begins with this guard page.
+    Mapped(*mut c_void),
+    /// The program has used up its mappings, and its page faults must still be served.
+    Allocated(*mut [MaybeUninit<u128>]),
+}
+
+impl Stack {
+    fn new() -> Self {
+        Self::map()
+            .unwrap_or_else(|| Self::Allocated(Box::into_raw(Box::new_uninit_slice(STACK_BYTES / size_of::<u128>()))))
+    }
+
+    /// It makes its own system calls: in a job, the C library's would reach the far heap. The gate stops none of them, as its thread
+    /// may be waiting for this one.
+    fn map() -> Option<Self> {
+        let (flags, access) = (MapFlags::PRIVATE | MapFlags::STACK, MprotectFlags::READ | MprotectFlags::WRITE);
+        // SAFETY: the mapping is new, and ours.
+        unsafe {
+            let guard = mmap_anonymous(ptr::null_mut(), GUARD_BYTES + STACK_BYTES, ProtFlags::empty(), flags).ok()?;
+            let stack = Self::Mapped(guard);
+            mprotect(stack.bottom().cast(), STACK_BYTES, access).ok().map(|()| stack)
+        }
+    }
+
+    fn bottom(&self) -> *mut u8 {
+        match *self {
+            Self::Mapped(guard) => guard.cast::<u8>().wrapping_add(GUARD_BYTES),
+            Self::Allocated(block) => block.cast(),
+        }
+    }
+}
+
+impl Drop for Stack {
+    fn drop(&mut self) {
+        // SAFETY: `new` has made it so, and nothing runs on it any more.
+        unsafe {
+            match *self {
+                Self::Mapped(guard) => _ = libc::syscall(libc::SYS_munmap, guard, GUARD_BYTES + STACK_BYTES),
+                Self::Allocated(block) => drop(Box::from_raw(block)),
+            }
+        }
+    }
 }
