@@ -144,12 +144,17 @@ fn a_lender_that_has_missed_the_notice_of_an_exit_finds_the_job_in_the_history()
     wait_for_state(&mut watch, JobId(2), JobState::Lapsed);
 
     let deadline = Instant::now() + Duration::from_secs(60);
-    while !directory.jobs().unwrap().lapsed.contains(&job(2)) {
+    // The two are mended in either order.
+    loop {
+        let lapsed = directory.jobs().unwrap().lapsed;
+        assert!(!lapsed.contains(&job(1)), "the job that has ended is listed again");
+        if lapsed.contains(&job(2)) && directory.has_exited(JobId(1)).unwrap() {
+            break;
+        }
         assert!(Instant::now() < deadline);
         watch.keep_listed(&both);
         watch.wait(Duration::from_millis(100));
     }
-    assert!(directory.has_exited(JobId(1)).unwrap());
 }
 
 #[test]
