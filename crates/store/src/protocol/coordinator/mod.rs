@@ -513,8 +513,8 @@ impl Coordinator {
             self.events.handle_slow(peer, &self.peers);
         }
         let mut rack_rooms = RackRooms::of(&self.peers);
-        let is_any_within_a_rack = self.slabs.iter().flatten().any(|it| it.is_within_a_rack(&self.peers));
-        let may_part = self.rearranging.review_parting(is_any_within_a_rack, self.peers.now);
+        let unparted_slabs = self.unparted_slabs();
+        let may_part = self.rearranging.review_parting(unparted_slabs, self.peers.now);
         let needs_room =
             |it: &Replicas| it.needs_room(&self.peers) || (may_part && it.needs_room_to_part(&rack_rooms, &self.peers));
         let are_slabs_waiting = self.slabs.iter().flatten().any(|it| needs_room(it) && !it.is_busy());

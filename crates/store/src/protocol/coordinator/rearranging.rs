@@ -53,8 +53,9 @@ const MEMORY: Duration = Duration::from_secs(5);
 const MAX_REST_LOG_S: u32 = 5;
 /// [Regaining](super::regaining) the room for repair ends after so many rounds in a row that have brought no progress.
 const FRUITLESS_REGAINING_ROUNDS: u32 = 32;
-/// Efforts to part copies are given up after so many have failed, until the cluster changes. Unequal racks may never allow it.
-const MAX_FAILED_PARTINGS: u32 = 4;
+/// The rest after a failed effort to part copies doubles up to this power of two seconds. Unequal racks may never allow it, but no
+/// job hears when another's room comes free.
+const MAX_PARTING_REST_LOG_S: u32 = 8;
 
 struct Effort {
     /// Of the reservation, unless it is for slabs that exist.
@@ -122,6 +123,8 @@ pub(super) struct Rearranging {
     rests_until: Duration,
     /// The same for efforts to part copies, whose failures must hold up no repair.
     failed_partings: u32,
+    /// How many slabs lay within one rack at the last review.
+    unparted_slabs: usize,
     parting_rests_until: Duration,
     /// It has taken a round for another job, and has yet to say that this is over.
     owes_word: bool,
@@ -134,7 +137,7 @@ impl Rearranging {
     /// The cluster has changed, so what failed before may succeed.
     pub fn start_afresh(&mut self) {
         (self.effort, self.regaining, self.failure, self.failures_for_slabs, self.rests_until) = Default::default();
-        self.failed_partings = 0;
+        (self.failed_partings, self.parting_rests_until) = Default::default();
     }
 
     /// A reservation needs room. What is under way already gets the time of a round.
@@ -160,11 +163,13 @@ impl Rearranging {
     }
 
     /// Whether an effort to part copies may begin or go on.
-    pub fn review_parting(&mut self, is_any_within_a_rack: bool, now: Duration) -> bool {
-        if !is_any_within_a_rack {
+    pub fn review_parting(&mut self, unparted_slabs: usize, now: Duration) -> bool {
+        // Some have found room, so there may be more.
+        if unparted_slabs < std::mem::replace(&mut self.unparted_slabs, unparted_slabs) {
             self.failed_partings = 0;
+            self.parting_rests_until = self.parting_rests_until.min(now + Duration::from_secs(2));
         }
-        self.failed_partings < MAX_FAILED_PARTINGS && now >= self.parting_rests_until
+        unparted_slabs > 0 && now >= self.parting_rests_until
     }
 
     /// Whether memory has lately been short, for this job or another.
@@ -512,18 +517,26 @@ impl Coordinator {
     /// Moves promises out of the way of copies that should go to another rack. It comes after all other needs, and gives up nothing.
     fn make_room_to_part(&mut self, survey: &Survey) {
         let now = self.peers.now;
-        let is_needed = self.slabs.iter().flatten().any(|slab| slab.is_within_a_rack(&self.peers));
-        let is_possible = self.rule() == Rule::Standbys && self.is_cluster_whole(survey);
-        if self.rearranging.review_parting(is_needed, now) && is_needed && is_possible {
+        let unparted_slabs = self.unparted_slabs();
+        // A lender may stay drained for days, and needs no room once it is empty.
+        let are_drains_over =
+            survey.books.iter().all(|(&peer, books)| self.peers[peer].takes_copies() || books.used_bytes == 0);
+        let is_possible = self.rule() == Rule::Standbys && survey.unrepaired_bytes(&self.peers) == 0 && are_drains_over;
+        if self.rearranging.review_parting(unparted_slabs, now) && is_possible {
             let effort = self.rearranging.effort.take().filter(|effort| effort.parts_copies);
             self.rearranging.effort = Some(effort.unwrap_or(Effort { parts_copies: true, ..Effort::new(None) }));
             if self.strive(None, survey, Rule::Standbys, &[], true) {
                 return;
             }
-            self.rearranging.failed_partings += 1;
+            self.rearranging.failed_partings = (self.rearranging.failed_partings + 1).min(MAX_PARTING_REST_LOG_S);
             self.rearranging.parting_rests_until = now + Duration::from_secs(1 << self.rearranging.failed_partings);
         }
         self.rearranging.handle_review(false, now);
+    }
+
+    /// How many slabs lie within one rack.
+    pub(super) fn unparted_slabs(&self) -> usize {
+        self.slabs.iter().flatten().filter(|slab| slab.is_within_a_rack(&self.peers)).count()
     }
 
     /// Whether nothing awaits repair, and no lender drains.
