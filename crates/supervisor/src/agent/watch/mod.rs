@@ -366,6 +366,7 @@ impl Analyst {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
             program_seconds: seconds(self.threads.program_ns(&samples.threads)),
             costs: samples.costs,
+            far_threads: samples.threads.values().filter(|time| time.fault_ns + time.inside_ns > 0).count(),
             traffic: traffic.since(std::mem::replace(&mut self.traffic, traffic)),
             ..Period::default()
         };

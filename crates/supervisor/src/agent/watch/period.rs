@@ -77,6 +77,8 @@ pub struct Period {
     pub program_seconds: f64,
     /// Waiting for far memory or running Farside's code, summed over threads.
     pub costs: Costs,
+    /// How many threads have had a part in those.
+    pub far_threads: usize,
     pub traffic: Traffic,
     pub lines: BTreeMap<String, Costs>,
 }
@@ -113,9 +115,9 @@ impl Period {
         self.wall_seconds - lost_seconds.max(0.0) / self.threads()
     }
 
-    /// How many were busy on average, and at least one.
+    /// How many share its time: all that used far memory, as each may have slept between its waits, and any others that were busy.
     fn threads(&self) -> f64 {
-        ((self.program_seconds + self.overhead_seconds()) / self.wall_seconds).max(1.0)
+        ((self.program_seconds + self.overhead_seconds()) / self.wall_seconds).max(self.far_threads.max(1) as f64)
     }
 
     fn seconds(&self, cost: Cost) -> f64 {

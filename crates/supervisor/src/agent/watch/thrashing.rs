@@ -144,7 +144,7 @@ mod tests {
         let mut costs = Costs::default();
         Cost::TIMES.into_iter().zip(times).for_each(|(cost, ns)| costs[cost] = ns);
         let (program_seconds, lines) = (program_ns as f64 / 1e9, [(site.to_owned(), costs)].into());
-        Period { wall_seconds: 1.0, program_seconds, costs, lines, traffic: trips() }
+        Period { wall_seconds: 1.0, program_seconds, costs, lines, traffic: trips(), far_threads: 0 }
     }
 
     /// After a minute of such seconds: whether the job is thrashing, and what it says.
@@ -226,6 +226,8 @@ mod tests {
     fn time_asleep_counts_as_healthy() {
         assert_eq!(verdict(&second(1, [3, 0, 0, 0, 0, 55], "a.c:2")), (false, None));
         assert!(verdict(&second(1, [3, 0, 0, 0, 0, 80], "a.c:2")).0);
+        assert_eq!(verdict(&Period { far_threads: 100, ..second(4, FAULTS, "a.c:2") }), (false, None));
+        assert!(verdict(&Period { far_threads: 4, ..second(4, FAULTS, "a.c:2") }).0);
     }
 
     #[test]
