@@ -34,6 +34,9 @@ The second is [new](../crates/cache/src/lines/copying.rs): write-protect the pag
 Two tests run the heap's fuzzer, direct I/O, registered buffers and robust mutexes in both ways. In the second a seccomp filter kills the job at its first move; without the option it does.
 35 more of the torture cases ran once in that way, and gave the stock build's results. **No affected kernel was run,** and we did not try to crash one.
 
+**Wrong guess:** that every reference is worth keeping a line for. A test from outside put 64 pages in a pipe by `vmsplice`. The test for pins saw those too, so 64 lines stayed, and a job of 4 s was not done in 100.
+Only a move tells the two apart. So in a job that has spliced, pages that the kernel refers to are moved after all: `pages_in_a_pipe_keep_no_line_local_in_a_job_without_moves`.
+
 ## Cost
 
 On a mended kernel, one branch for each eviction.
@@ -48,6 +51,6 @@ Far seconds at 1,500 MiB, 8% local, 4 threads, 4 lenders and TLS, in three alter
 
 ## What is left
 
-- With swap and without `mbind`, pages still move.
+- With swap, pages still move if `mbind` is forbidden, and beside those that a job has handed to a pipe or to a zero-copy send.
 - Swap that is switched on during a job goes unnoticed.
 - Without swap, a line whose pages we cannot account for is still collapsed, and moved whole. That splits only if a stray read gives the slot a page table, and the page migrates at that instant.

@@ -3,6 +3,8 @@
 //! A move takes pages away in one step, and fails if a device holds one. Here they are write-protected first, so that a thread's
 //! store waits for the line's lock, and no device can take them for writing any more. If none has them then, a copy is as good.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use super::LineGuard;
 use crate::address::{PageSet, page_range};
 use crate::budget::Frame;
@@ -19,7 +21,7 @@ pub(super) enum Copied {
     All,
     /// The kernel refers to one of them.
     NoneAsHeld,
-    /// The kernel forbids the test for that.
+    /// The kernel forbids the test for that; or the reference may be a pipe's, which the test cannot tell from a device's.
     NoneAsUntested,
 }
 
@@ -39,7 +41,8 @@ impl LineGuard<'_> {
         let is_referenced = (0..TESTS).map(test).find(|&answer| answer != Some(true)).unwrap_or(Some(true));
         if is_referenced != Some(false) {
             protect(self.state() == State::Clean);
-            return if is_referenced.is_some() { Copied::NoneAsHeld } else { Copied::NoneAsUntested };
+            let is_held = is_referenced.is_some() && !lines.has_spliced.load(SeqCst);
+            return if is_held { Copied::NoneAsHeld } else { Copied::NoneAsUntested };
         }
 
         frame.is_bare = false;

@@ -148,6 +148,8 @@ pub struct Lines {
     intercepting: AtomicBool,
     /// A device may be holding clean pages, to read them.
     has_devices: AtomicBool,
+    /// The program has handed pages to a pipe or a socket, which may refer to them for long.
+    has_spliced: AtomicBool,
     needs_reference_test: OnceLock<fn() -> bool>,
     /// Otherwise pages leave by [`copying`].
     may_move: bool,
@@ -184,6 +186,7 @@ impl Lines {
             layout: Box::new(Lock::new(Layout(()))),
             intercepting: AtomicBool::new(false),
             has_devices: AtomicBool::new(false),
+            has_spliced: AtomicBool::new(false),
             needs_reference_test: OnceLock::new(),
             may_move,
             growing_by_a_line: Box::new(Lock::new(())),

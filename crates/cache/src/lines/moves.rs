@@ -317,7 +317,7 @@ impl Lines {
     /// # Safety
     /// The line has been locked since they left.
     pub(super) unsafe fn undo_move(&self, frame: &Frame, pages: PageSet, frozen: &Frozen, to: LineId) {
-        let were_moved = self.may_move || !may_migrate();
+        let were_moved = self.may_move || !may_migrate() || self.has_spliced.load(Relaxed);
         frozen.with_matching_frame(frame.start(), || {
             for run in pages.runs() {
                 // SAFETY: nothing else maps a locked line.

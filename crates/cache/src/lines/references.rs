@@ -173,6 +173,12 @@ impl Lines {
         resists
     }
 
+    /// From now on a pipe or a socket may also refer to pages, which need not stay for that.
+    pub fn expect_splices(&self) {
+        self.expect_references();
+        self.has_spliced.store(true, SeqCst);
+    }
+
     /// From now on a device may also hold clean pages, and expect to read there what the program writes later.
     pub fn expect_devices(&self) {
         self.expect_references();

@@ -29,9 +29,7 @@ pub(crate) fn serve(call: &Call) -> Option<Verdict> {
     let [first, _, _, fourth, ..] = call.arguments;
     let thread = || call.thread.unwrap_or_else(wires::this_thread);
     match call.number {
-        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_vmsplice => {
-            cache.lines.expect_references()
-        }
+        libc::SYS_sendto | libc::SYS_sendmsg | libc::SYS_sendmmsg | libc::SYS_vmsplice => cache.lines.expect_splices(),
         // What is submitted to a ring cannot be seen, and may be a zero-copy send.
         libc::SYS_io_uring_setup => {
             cache.lines.expect_references();

@@ -78,6 +78,13 @@ fn pages_that_the_kernel_holds_stay_with_the_precautions_for_kernels_that_can_cr
 }
 
 #[test]
+fn pages_in_a_pipe_keep_no_line_local_in_a_job_without_moves() {
+    let (program, cluster) = (Program::compile("splices.c", &[]), Cluster::start(3, "256MiB"));
+    let job = cluster.run(&["--local-memory=64MiB", "--without=moves"], &program.stock).arg("64").finish();
+    assert_eq!(job.success_within(64), program.stock_output(&["64"]));
+}
+
+#[test]
 fn direct_io_elsewhere_without_mbind() {
     let (stock, job) = run("direct_io_elsewhere_without_mbind", &[]);
     assert!(job.stdout == stock && job.stderr.matches("That is refused").count() == 3, "{}", job.stderr);
