@@ -40,7 +40,8 @@ Caretakers move no promises, so a silent heap's copies part only into unpromised
 ## Reservations
 
 Shares were even over the lenders, so three hosts beside nine held a quarter of two copies. Now the lenders outside the largest rack first get one whole copy, as far as they have room, and the rest is divided evenly above that.
-The same reservations are admitted on the same free memory as before. The largest share grows, and with it the room for repair: 2.5 times the heap on racks of eight and two, against 2.2. That is bounded by one lender's size over all jobs.
+The same reservations are admitted on the same free memory as before. The largest share grows, and with it the room for repair: 2.5 times the heap on racks of eight and two, against 2.2. We took that to be bounded by one lender's size over all jobs, and **a test from outside showed that it is two:**
+the first job's largest share is in the small rack, and later jobs' are in the large one. In racks of eight and two, filled to the old rule, a second reservation waits that b145d9d3 granted. That is the price of keeping the copies apart, and the rule now says so.
 
 Shares that are made again after a loss still go by hosts alone. The copies stay apart all the same, in memory that is not held.
 
