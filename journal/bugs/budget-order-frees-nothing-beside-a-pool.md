@@ -1,0 +1,17 @@
+# `farside budget` says that it has lowered a job with a forked pool, which keeps its memory
+
+**Status:** open. Its reproducer is `tests/bugs/budget-order-frees-nothing-beside-a-pool`.
+
+**Found by:** a test from outside, at b145d9d3.
+
+**Promise.** "A job that has too much then evicts it. The command goes as far as it can, and fails with the reason ... if the job cannot evict enough" (docs/jobs/slow-jobs.md).
+
+**How it shows.** A Python job with 2 GiB holds 600 MiB and a `Pool` of two. `farside budget NAME 250MiB` exits with 0: "now has 250.0 MiB of local memory". Twenty seconds later the job still has over 650 MiB, and has not warned. Without the pool it shrinks. Every time.
+
+**Who meets it.** Whoever shrinks a job to make room for another.
+
+**Cause.** *Confirmed by reading.* Workers keep the pages that they share with their parent, so the parent's eviction frees nothing. `least_bytes` (crates/supervisor/src/agent/resizing.rs:85) adds only the slots' figures, which leave out `inherited_bytes` and children without a slot. tree/census.rs:83 compares with the highest budget ever, so it is silent.
+
+**A fix of the kind.** Count the census's inherited and local bytes, or have workers adopt and evict those lines. `--local-memory-max`'s shrinking (`follow_need`) has the same blind spot.
+
+**At 902e5cdf.** It has no `farside budget`.
