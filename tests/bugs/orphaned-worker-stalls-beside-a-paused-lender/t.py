@@ -6,7 +6,7 @@ from pathlib import Path
 
 from cluster import Cluster, text, wait_for
 
-LIMIT = int(os.environ.get("LIMIT", 60))
+LIMIT = int(os.environ.get("LIMIT", "60"))
 
 
 def finishes(parent, pauses):
