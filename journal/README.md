@@ -26,4 +26,5 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md), [rescuing-a-job](rescuing-a-job.md), [pipelines-and-schedulers](pipelines-and-schedulers.md), [a-tree-of-processes](a-tree-of-processes.md), [fork-guardian](fork-guardian.md), [fork-keepers](fork-keepers.md), [narrowing-snapshots](narrowing-snapshots.md), [workers-adopt-inherited-lines](workers-adopt-inherited-lines.md), [diagnosis-in-python](diagnosis-in-python.md), [driver-python-budget](driver-python-budget.md), [driver-python-exactness](driver-python-exactness.md), [driver-python-parts](driver-python-parts.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [layout-of-the-crates](layout-of-the-crates.md), which has the old names, [cache-structure](cache-structure.md) |
 | how the checks are kept quick, and a loss of speed is noticed | [one-pool-of-tests](one-pool-of-tests.md), [regression-records](regression-records.md), [publishing-on-one-commit](publishing-on-one-commit.md) |
+| what was mended for 0.6.0 | [tests-have-tls](tests-have-tls.md), [reruns-count-only-answers](reruns-count-only-answers.md), [risks-count-lost-hosts](risks-count-lost-hosts.md), [store-racks-stay-apart](store-racks-stay-apart.md), [store-waits-count-bytes](store-waits-count-bytes.md), [lender-write-storms](lender-write-storms.md), [dormant-steps](dormant-steps.md), [the-first-process-steps-down](the-first-process-steps-down.md), [every-verdict-expires](every-verdict-expires.md), [thrashing-is-measured](thrashing-is-measured.md), [nans-follow-the-stock-loop](nans-follow-the-stock-loop.md), [kernels-that-crash-in-a-move](kernels-that-crash-in-a-move.md) |
 | many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-the-real-size](scale-the-real-size.md), [scale-questions-for-separate-machines](scale-questions-for-separate-machines.md), [scale-sixteen-threads](scale-sixteen-threads.md) |

@@ -6,6 +6,108 @@ A star marks one that is mended only in part. See also [what is open](../tests/b
 
 The work that followed 7f4d0a7 and failed its checks is in the history as f562073, without effect. Pages name it where they took a fix from it.
 
+## Found at b145d9d3, and since
+
+Mended, wholly or in part:
+
+- [A child that grew after all keys of threads were taken ended the job](bugs/worker-without-a-free-key-ends-the-job.md)
+- [A cluster that was sized by the rule refused its job's reservation](bugs/sized-cluster-refuses-a-reservation.md)
+- [A dead job that no command listed filled its owner's quota](bugs/unlisted-dead-job-fills-its-owners-quota.md)
+- [A dead job's rerun waited for the end of a rolling restart](bugs/rerun-waits-out-a-rolling-restart.md)
+- [A forked child's sync failed while a slow repair was moving](bugs/childs-sync-fails-during-a-slow-repair.md)
+- [A job could crash a supported kernel](bugs/old-kernels-can-crash-in-a-move.md)
+- [A job ended if its children's snapshot took over two minutes to become local](bugs/slow-rescue-ends-the-job.md)
+- [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
+- [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
+- [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
+- [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
+- [A lender in a container lost a `SIGTERM` that came before it had joined](bugs/starting-lender-misses-sigterm.md)
+- [A linked library's `closefrom` and `daemon` were skipped](bugs/linked-wrappers-of-closefrom-and-daemon-are-skipped.md)
+- [A long sweep never left page faults, and was never recorded there](bugs/long-sweep-never-leaves-page-faults.md)
+- [A program that counted its threads found the runtime's](bugs/rust-program-loses-its-time-zone.md)
+- [A program that was tuned into another folder loaded other libraries](bugs/tuned-program-in-another-folder-loads-another-library.md)
+- [A rack's loss that `status` called survivable stopped writes for good](bugs/survivable-loss-stops-writes.md)
+- [A rerun never ended a running job whose agent was stopped](bugs/rerun-never-ends-a-running-job-whose-agent-is-stopped.md)
+- [A rerun that waited for a suspended job held up the whole queue](bugs/stuck-rerun-holds-up-every-owners-queue.md)
+- [A rerun waited for ever because of lenders that had left in good order](bugs/rerun-waits-for-ever-for-retired-witnesses.md)
+- [A running job gave up parting its copies for good](bugs/parting-is-given-up-for-good.md)
+- [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
+- [A small `RUST_MIN_STACK` killed the job's agent](bugs/rust-min-stack-kills-the-agent.md)
+- [A step whose sanitizer was preloaded was refused](bugs/step-with-a-preloaded-sanitizer-is-refused.md)
+- [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
+- [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
+- [A tuned stable sort gave another order if its comparator read beyond an element](bugs/tuned-stable-sort-differs-with-full-text-fields.md)
+- [After `farside status`, a rerun ran beside a job that was cut off](bugs/status-unlists-a-cut-off-job-so-two-runs-publish.md)
+- [After a reboot, a rerun waited for ever on the very machine](bugs/rerun-waits-for-ever-after-its-machine-has-rebooted.md)
+- [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
+- [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
+- [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
+- [An eviction storm on full links collapsed](bugs/write-storm-on-full-links-collapses.md)
+- [An orderly restart of all lenders ended every job that allocated](bugs/restart-of-all-lenders-refuses-an-allocation.md)
+- [An outage of 14 s ended a job that was waiting for a second host](bugs/short-outage-ends-a-job-that-waits-for-a-second-host.md)
+- [An upgrade waited for ever for a dead job's copies](bugs/upgrade-waits-for-a-dead-jobs-copies.md)
+- [Another server at a dead agent's port kept the job alive](bugs/server-at-a-dead-agents-port-keeps-the-job-alive.md)
+- [Calls to hung lenders used up an agent's port](bugs/hung-lender-fills-the-agents-bridges.md)
+- [Chromium crashed in a job](bugs/chromium-crashes-as-a-step.md)
+- [Containers with boot ids of their own passed for machines](bugs/mounted-boot-ids-pass-for-machines.md)
+- [Each step used 92 process ids](bugs/steps-wrap-the-process-ids.md)
+- [Every small step took ten times as long](bugs/every-small-step-takes-ten-times-as-long.md)
+- [In a worker, a page that was unmapped beside a locked robust mutex read as zeros](bugs/unmapped-page-beside-a-robust-mutex-reads-as-zeros.md)
+- [Lenders announced the exit of a job that still ran](bugs/lenders-end-a-launchers-job-behind-a-firewall.md)
+- [Lowering the budget drove a loop off a good plan, and it stayed off](bugs/lowered-budget-drives-a-loop-off-its-plan.md)
+- [Moves put both copies of a slab in one rack](bugs/moves-join-copies-in-one-rack.md)
+- [Near a full cluster, tuned pandas crashed or was refused where the wheel answered](bugs/tuned-pandas-segfaults-near-a-full-cluster.md)
+- [One slow witness made a job stand still](bugs/one-slow-witness-makes-a-job-stand-still.md)
+- [Small steps used up the limit on processes](bugs/small-steps-use-up-the-limit-on-processes.md)
+- [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
+- [The end of a standstill continued a job that had been suspended meanwhile](bugs/standstill-wakes-a-suspended-job.md)
+- [The key exchange was P-384, although SECURITY.md said X25519](bugs/key-exchange-was-not-x25519.md)
+- [The last command of `bash -c` ended the job](bugs/last-command-of-bash-c-ends-the-job.md)
+- [The lenders that `farside rehearse --scale` names refuse the `--reserve` that it names](bugs/forecast-lenders-refuse-its-reservation.md)
+- [The loss of a rack that was said to be survived stopped the job](bugs/rack-said-to-be-survived-stops-the-job.md)
+- [The manifests and guides did not fit etcd and Kubernetes](bugs/manifests-and-guides-mismatch-etcd-and-kubernetes.md)
+- [The program that a forked child became could not load the C library, fork or set its user](bugs/forked-childs-exec-is-refused.md)
+- [Tuned pandas' `unique` returned items of another class](bugs/tuned-unique-returns-another-class.md)
+- [Two lost packets lost a living lender, and one failed a pull](bugs/lost-packets-pass-for-failures.md)
+- [Under TLS, a job that had used up its mappings lost its lenders](bugs/tls-handshake-needs-a-mapping.md)
+- [Under TLS, a job that wrote much kept breaking its own connections](bugs/tls-job-breaks-its-own-connections.md)
+- [Under TLS, the end of a pull waited for its whole timeout](bugs/tls-read-waits-while-it-holds-bytes.md)
+- [Under `-flto`, an installed archive's bitcode was compiled unchecked, and not tuned](bugs/installed-bitcode-is-trusted.md)
+- [With two racks, a healthy cluster refused arrays that it granted without them](bugs/two-racks-refuse-arrays.md)
+- [`--learn-from` multiplied old costs every night](bugs/learnt-costs-multiply-until-a-loop-cannot-escape.md)
+- [`--max-thrashing` ended healthy jobs, and called them many times as slow as they were](bugs/healthy-job-is-ended-for-thrashing.md)
+- [`cancel --forget` took the memory of a running job](bugs/forget-takes-a-running-jobs-memory-beside-a-stopped-agent.md)
+- [`farside status` called safe data at risk, and rolling restarts stalled](bugs/status-calls-safe-data-at-risk.md)
+- [`make uninstall` deleted another folder if the prefix had a blank](bugs/uninstall-deletes-beside-its-prefix.md)
+
+Open:
+
+- [A PHP script with 400 MiB of strings takes 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
+- [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
+- [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
+- [A lender that is resumed from a snapshot is believed](bugs/lender-resumed-from-a-snapshot-is-believed.md)
+- [A local step with threads aborts if a timer fires while it changes its user](bugs/change-of-user-aborts-under-a-timer.md)
+- [A plan decides whether a forked worker's sync is refused](bugs/workers-sync-is-refused-because-of-a-plan.md)
+- [A program that names `sbrk`'s memory by 32-bit offsets from its data dies of SIGSEGV](bugs/break-is-not-beside-the-data.md)
+- [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
+- [A suspended job's finding keeps a sound lender out of use for good](bugs/suspended-job-keeps-a-lender-slow-for-good.md)
+- [A tuned group-by sweeps a wide table once for each of its columns](bugs/tuned-group-by-sweeps-once-for-each-column.md)
+- [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
+- [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
+- [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
+- [As a container's first process, a job that cleans up its children ends with status 75](bugs/ending-its-children-ends-a-job-in-a-container.md)
+- [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
+- [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
+- [The link that `farside rehearse --scale` names leaves out all writes](bugs/forecast-link-ignores-writes.md)
+- [Tuned pandas thrashes on skewed keys, as its sample takes their table for small](bugs/tuned-pandas-thrashes-on-skewed-keys.md)
+- [Under `farside playground --`, one Ctrl-C reaches the job twice](bugs/playground-doubles-ctrl-c.md)
+- [Where lenders cannot call each other, a suspended job's copies fill the cluster](bugs/suspended-job-fills-a-cluster-whose-lenders-are-apart.md)
+- [`farside budget` accepts a lower budget, and the job ends of it](bugs/budget-order-ends-a-job-with-pinned-buffers.md)
+- [`farside budget` says that it has lowered a job with a forked pool, which keeps its memory](bugs/budget-order-frees-nothing-beside-a-pool.md)
+- [`farside budget`, or the giving back under a ceiling, ends a job that has pinned memory](bugs/lowered-budget-ends-a-job-with-pinned-memory.md)
+- [`farside rehearse --scale` names too small a `--reserve`, and the real job dies](bugs/forecast-reserves-too-little.md)
+- [`rehearse --scale` takes a mapped input for code, and its budget makes the real job thrash](bugs/forecast-takes-a-mapped-input-for-code.md)
+
 ## Tuned Python packages
 
 - [Tuned scipy turned the GIL on](bugs/tuned-scipy-turns-the-gil-on.md)

@@ -1,6 +1,6 @@
 # The lenders that `farside rehearse --scale` names refuse the `--reserve` that it names
 
-**Status:** open. Its reproducer is `tests/bugs/forecast-lenders-refuse-its-reservation`.
+**Status:** mended, since a reservation that the sizing rule allows [is admitted](sized-cluster-refuses-a-reservation.md). Its reproducer is `tests/bugs/forecast-lenders-refuse-its-reservation`.
 
 **Found by:** a test from outside, at b145d9d3.
 

@@ -1,6 +1,6 @@
 # A tuned loop keeps its buffers after `farside budget` has lowered the budget
 
-**Status:** open. Its reproducer is `tests/bugs/lowered-budget-leaves-a-tuned-loop-its-buffers`.
+**Status:** mended, since [running loops free their buffers](lowered-budget-drives-a-loop-off-its-plan.md). Its reproducer is `tests/bugs/lowered-budget-leaves-a-tuned-loop-its-buffers`.
 
 **Found by:** a test from outside, at b145d9d3.
 
