@@ -13,7 +13,7 @@
   |---|---|
   | Write the file beside the original, and make the output a link | It would serve `/proc/self/exe` too. But that folder may be read-only, and a link does not survive a copy into an image |
   | An absolute path | Breaks a relocatable tree when it is shipped |
-  | The new path, and then the old one | Where the stock program falls back on the system's library, the old path could find another |
+  | The new path, and then the old one | Where the stock program falls back on the system's library, the old path could find another. [Added later](tuned-program-needs-the-build-folder.md), with a check for that |
   | **A relative path** | Chosen |
 
 - **Test:** `tests/e2e/tests/toolchain/origins.rs`. Its program could not be tuned before, and the reproducer loaded the other library.

@@ -37,6 +37,8 @@ pub struct Interface {
     pub path_is_inherited: bool,
     /// What a `$ORIGIN` stands for that its code gives to `dlopen`. It is that token, unless the file was tuned into another folder.
     pub(super) origin_in_code: String,
+    /// Its code or data spells that token out. It may also compute it.
+    names_origin: bool,
     /// Its own definitions that it reaches through the loader, so that another file can replace them. Weak ones are left
     /// out: either the compiler knows that they may be replaced, or C++ says that all copies are alike.
     pub replaceable: HashSet<String>,
@@ -73,6 +75,9 @@ impl Interface {
         let mut interface = Self { interpreter, origin_in_code, ..Self::default() };
         interface.read_dynamic_section(&file)?;
         interface.read_symbols(&file)?;
+        let own = file.sections().filter(|it| it.address() != 0 && it.name() != Ok(".dynstr"));
+        interface.names_origin =
+            interface.origin_in_code != origin::TOKEN || own.filter_map(|it| it.data().ok()).any(origin::is_named_in);
         let unloaded = file.sections().filter(|it| it.address() == 0 && it.size() > 0);
         let names = unloaded.filter_map(|it| it.name().ok().map(str::to_owned));
         interface.own_sections = names.filter(|name| !TOOLS_SECTIONS.iter().any(|it| name.starts_with(it))).collect();
@@ -149,11 +154,14 @@ impl Interface {
     }
 
     /// The interface of a file that loads the same libraries from another folder.
-    pub(super) fn moved(&self, origin: &Origin) -> Result<Self> {
+    pub(super) fn moved(&self, origin: &Origin, can_wrap_openers: bool) -> Result<Self> {
         let mut moved = self.clone();
-        let in_code = self.opens_libraries().then_some(&mut moved.origin_in_code);
-        for text in moved.needed.iter_mut().chain(&mut moved.library_path).chain(in_code) {
+        for text in moved.needed.iter_mut().chain(&mut moved.library_path) {
             *text = origin.apply(text)?;
+        }
+        // A file is not refused for a token that it does not seem to have.
+        if self.opens_libraries() && (self.names_origin || can_wrap_openers && origin.is_expressible_in_code()) {
+            moved.origin_in_code = origin.apply_in_code(&self.origin_in_code)?;
         }
         Ok(moved)
     }

@@ -1,7 +1,8 @@
 //! `$ORIGIN`, which the loader takes for the real folder of the file that says it.
 //!
 //! A tuned program may be written to another folder than the original's. Each `$ORIGIN` then gives way to the path from there back to the
-//! original's folder, so that both load the same libraries, and the two can still be moved together.
+//! original's folder, so that both load the same libraries, and the two can still be moved together. Its own folder is searched last,
+//! for when the original's is gone.
 
 use std::path::{Component, Path, PathBuf};
 
@@ -28,10 +29,15 @@ impl Origin {
         Ok(Self(original.canonicalize()?.parent().context("it is no file")?.into()))
     }
 
+    /// What the token will stand for in a file that is written to `output`.
+    pub fn of_output(output: &Path) -> Result<Self> {
+        Ok(Self(std::path::absolute(output)?.parent().context("it is no file")?.canonicalize()?))
+    }
+
     /// For a file that is written to `output`, in the place of any symbolic link there.
     pub fn seen_from(output: &Path, original: &Path) -> Result<Self> {
         let old = Self::of(original)?.0;
-        let new = std::path::absolute(output)?.parent().context("it is no file")?.canonicalize()?;
+        let new = Self::of_output(output)?.0;
         if new == old {
             return Ok(Self::unmoved());
         }
@@ -44,16 +50,30 @@ impl Origin {
 
     /// Whether the loader would read it as it is meant. It splits a run path at each colon.
     pub fn is_expressible(&self) -> bool {
-        self.0.to_str().is_some_and(|text| !text.trim_start_matches(TOKEN).contains([':', '$']))
+        self.is_expressible_in_code() && !self.0.to_string_lossy().contains(':')
+    }
+
+    /// The same for a name that is given to one of the [`OPENERS`], which is not split.
+    pub fn is_expressible_in_code(&self) -> bool {
+        self.0.to_str().is_some_and(|text| !text.trim_start_matches(TOKEN).contains('$'))
     }
 
     /// A folder of a run path, or a library's name, as the new file must have it.
     pub fn apply(&self, text: &str) -> Result<String> {
+        self.apply_if(self.is_expressible(), text)
+    }
+
+    /// The same for a name that is given to one of the [`OPENERS`].
+    pub fn apply_in_code(&self, text: &str) -> Result<String> {
+        self.apply_if(self.is_expressible_in_code(), text)
+    }
+
+    fn apply_if(&self, is_expressible: bool, text: &str) -> Result<String> {
         if *self == Self::unmoved() {
             return Ok(text.to_owned());
         }
         ensure!(
-            self.is_expressible() || split_at_token(text).is_none(),
+            is_expressible || split_at_token(text).is_none(),
             "the loader cannot be told to look in {}; write the tuned program to the original's folder",
             self.0.display()
         );

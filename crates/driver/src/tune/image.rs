@@ -347,7 +347,8 @@ impl<'a> Image<'a> {
     /// Links the tuned image, with `sections` in it, to be written to `output`. Returns its path in a temporary folder.
     pub fn link_tuned(&self, objects: &[Unit], sections: &[(&str, &[u8])], output: &Path) -> Result<PathBuf> {
         let origin = Origin::seen_from(output, &self.program.path)?;
-        let linked = self.relink.link(objects.iter().chain(&self.cold_objects), sections, &origin);
+        let new_folder = Origin::of_output(output)?;
+        let linked = self.relink.link(objects.iter().chain(&self.cold_objects), sections, &origin, &new_folder);
         linked.with_context(|| format!("cannot link {} again as it was, so nothing is written", self.program.name()))
     }
 

@@ -63,3 +63,38 @@ fn a_folder_that_the_loader_cannot_be_sent_back_to_is_refused() {
     assert_eq!(outcome.stdout, RIGHT);
     outcome.failure(1, &["write the tuned program to the original's folder"]);
 }
+
+#[test]
+fn a_program_that_is_tuned_into_its_install_folder_runs_without_the_build_folder() {
+    let printed = run("library app/lib named 1; build; cp -r app dist
+         tune -o dist/bin/job -- app/bin/job; dist/bin/job
+         rm -r app; dist/bin/job");
+    assert_eq!(printed.success(), RIGHT.repeat(2));
+}
+
+#[test]
+fn the_new_folder_does_not_replace_a_library_that_the_original_takes_from_the_system() {
+    let printed = run("library other/lib unrelated 7; mv other/lib/libunrelated.so other/lib/libm.so.6
+         build -Wl,--no-as-needed -lm; tune -o other/bin/tuned -- app/bin/job; other/bin/tuned
+         ldd other/bin/tuned | grep -c 'other/.*/lib/libm.so' || true");
+    assert_eq!(printed.success(), format!("{RIGHT}0\n"));
+}
+
+#[test]
+fn a_program_that_opens_libraries_without_the_token_is_tuned_from_any_folder() {
+    let printed = run(r#"cat > opens.c <<'END'
+            #include <dlfcn.h>
+            #include <stdio.h>
+            #ifdef WRAP
+            void *__real_dlopen(const char *name, int flags);
+            void *__wrap_dlopen(const char *name, int flags) { return __real_dlopen(name, flags); }
+            #endif
+            int main(void) { printf("%d", dlopen(NAME, RTLD_NOW) != NULL); }
+END
+         opens() { mkdir "$1"; folder=$1; shift; farside-cc -O2 opens.c "$@" -o "$folder/job"; tune -o other/tuned -- "$folder/job"; other/tuned; }
+         opens 14:00 '-DNAME="libm.so.6"'
+         opens 'a$b' '-DNAME="libm.so.6"'
+         opens wraps '-DNAME="libm.so.6"' -DWRAP -Wl,--wrap=dlopen
+         opens app/15:00 '-DNAME="$ORIGIN/../bin.libs/libbeside.so"'"#);
+    assert_eq!(printed.success(), "1111");
+}

@@ -427,15 +427,18 @@ impl Relink {
     }
 
     /// The second half. `objects` are what became of the modules, any number for each; `sections` are carried along, unloaded.
-    /// Returns the path of a file that is the same to other files as the first link's, once it lies where `origin` says. Fails if it is not.
+    /// Returns the path of a file that is the same to other files as the first link's, once it lies in `new_folder`, where `origin` holds.
+    /// Fails if it is not.
     pub fn link<'a>(
         &self,
         objects: impl IntoIterator<Item = &'a Unit>,
         sections: &[(&str, &[u8])],
         origin: &Origin,
+        new_folder: &Origin,
     ) -> Result<PathBuf> {
-        let moved = self.first.moved(origin)?;
+        let moved = self.first.moved(origin, !self.redefines_an_opener())?;
         let mut path = moved.library_path.clone();
+        path.extend(self.spare_folders(&moved, new_folder));
         // A tuned library does without the runtime.
         if !self.is_library {
             let runtime = toolchain::runtime_folder()?.display().to_string();
@@ -483,7 +486,7 @@ impl Relink {
         let runtime = toolchain::runtime_folder()?.display().to_string();
         // A library runs in the original's place. So does a program, if that folder can be written.
         let stays = is_library || !origin.is_expressible() || self.redefines_an_opener();
-        let moved = if stays { self.first.clone() } else { self.first.moved(origin)? };
+        let moved = if stays { self.first.clone() } else { self.first.moved(origin, true)? };
         let library_path = [&[runtime], &moved.library_path[..]].concat();
         let mut line = self.second_line(objects, &[(Self::TEMPORARY_SECTION, b"\n")], &library_path, !is_library)?;
         line.extend(self.follow_origin(&moved)?);
@@ -629,9 +632,9 @@ mod tests {
         for object in &mut objects {
             object.contents = Module::parse(&object.contents).unwrap().into_object().unwrap();
         }
-        relink.link(&objects, &[], &Origin::unmoved()).unwrap();
+        relink.link(&objects, &[], &Origin::unmoved(), &Origin::unmoved()).unwrap();
         relink.inputs.reverse();
-        let error = relink.link(&objects, &[], &Origin::unmoved()).unwrap_err().to_string();
+        let error = relink.link(&objects, &[], &Origin::unmoved(), &Origin::unmoved()).unwrap_err().to_string();
         assert!(error.contains("in the turn of"), "{flags} {option}: {error}");
     }
 

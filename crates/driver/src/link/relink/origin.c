@@ -1,4 +1,5 @@
 /* Gives `dlopen` the meaning that `$ORIGIN` had before the program was tuned into another folder. ORIGIN is the text that stands for it now.
+ * If that fails, as when the original's folder is gone, the token stands for the new one.
  *
  * The loader takes a run path and the token from the file that calls it, which is still the program. No function of the C library is
  * called here, as the program may wrap those. */
@@ -43,10 +44,12 @@ static const char *moved(const char *name, char *buffer, unsigned long bytes) {
 
 void *__wrap_dlopen(const char *name, int flags) {
     char buffer[moved_bytes(name)];
-    return __real_dlopen(moved(name, buffer, sizeof buffer), flags);
+    void *library = __real_dlopen(moved(name, buffer, sizeof buffer), flags);
+    return library || sizeof buffer == 1 ? library : __real_dlopen(name, flags);
 }
 
 void *__wrap_dlmopen(long space, const char *name, int flags) {
     char buffer[moved_bytes(name)];
-    return __real_dlmopen(space, moved(name, buffer, sizeof buffer), flags);
+    void *library = __real_dlmopen(space, moved(name, buffer, sizeof buffer), flags);
+    return library || sizeof buffer == 1 ? library : __real_dlmopen(space, name, flags);
 }

@@ -19,6 +19,24 @@ impl Relink {
         self.redefined().iter().any(|name| OPENERS.contains(&name.as_str()))
     }
 
+    /// The folders of the run path as they were, which serve once the original's are gone. They come before the system's, so one is left
+    /// out if it has another library in the place of one that the original takes from there.
+    pub(super) fn spare_folders(&self, moved: &Interface, new_folder: &Origin) -> Vec<String> {
+        let place = |folder: &str, library: &Path| {
+            Path::new(&new_folder.expand(folder)).join(library.file_name().unwrap_or_default())
+        };
+        let is_elsewhere = |library: &&PathBuf| !moved.library_path.iter().any(|it| place(it, library).exists());
+        let elsewhere: Vec<_> = self.libraries.iter().filter(is_elsewhere).collect();
+        let has_rival = |folder: &str| {
+            let differs = |library: &&PathBuf| {
+                fs::read(place(folder, library)).is_ok_and(|rival| fs::read(library).ok() != Some(rival))
+            };
+            elsewhere.iter().any(differs)
+        };
+        let changed = self.first.library_path.iter().filter(|folder| !moved.library_path.contains(folder));
+        changed.filter(|folder| !has_rival(folder)).cloned().collect()
+    }
+
     /// What the link needs besides, for a file with the interface `moved`.
     pub(super) fn follow_origin(&self, moved: &Interface) -> Result<Vec<OsString>> {
         for (old, new) in self.first.needed.iter().zip(&moved.needed) {
