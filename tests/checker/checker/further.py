@@ -323,4 +323,4 @@ SCENARIOS |= AGENTS | dict.fromkeys(overlap.LAYOUTS, overlap.faults_overlap)
 LAYOUTS = overlap.LAYOUTS | dict.fromkeys(AGENTS, Layout([(f"lender{index}", 384) for index in range(4)]))
 NEED_PYTHON = {"forked-workers", *AGENTS}
 
-SERIES = [[name] for name in SCENARIOS] + [["impostor", "handshakes-damaged", "tls-switched-on"]]
+SERIES = [[name] for name in SCENARIOS] + [["impostor", "handshakes-damaged", "tls-switched-on", "impostor", "handshakes-damaged"]]
