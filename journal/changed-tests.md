@@ -861,3 +861,27 @@ The test passed only by finishing sooner. Its new lenders now have the old ones'
 
 `process::daemonising` had not failed, but it ended its cluster while the job's daemon still ran. That job then stood still for good, as it must, and each run of the tests left five processes behind.
 The test now also waits for the job's end. The agent of such a job takes an eighth of a core while it holds the job still; that is not mended.
+
+## Two changes that were not recorded, before b145d9d3
+
+- 11f3a8b2, a commit on reruns, replaced `mimalloc_takes_no_more…` by a test with no allocator and no bound. Debian's mimalloc is too old to show its bug. **It is weaker, and not put back.** The fix itself was seen to work from outside: 104 MiB for 1,122.
+- 185412dd lowered the lead that `a_slice_that_follows_chains…` demands, from 2.5 times the largest batch to the last two batches. **It is weaker, and not put back.**
+
+## For 0.6.0
+
+Each verdict is by somebody who wrote neither the test nor the fix, unless it says otherwise.
+
+| Change | Verdict |
+|---|---|
+| [All tests have TLS](tests-have-tls.md) | As strict. The checker had lost one series of strangers after TLS is switched on, which is put back |
+| The thrashing warning's tests demand a share of the time, and no slowdown | As strict. The test of sleep had one thread, and so missed a pool's; it now has both |
+| `the_next_step_knows_the_lenders…` and `a_job_that_its_rerun_could_not_find…` have their first forms again | As strict or stricter. The first also pauses for 12 s |
+| In two tests of standstills, the lender that stays in reach is cut off from etcd too | Right: one that reaches etcd now keeps the job running |
+| The tour `replaced-jobs` lets a rerun start beside a frozen job whose process has ended. **It had failed** | Looser, but sound. It still fails on seed 1, for another reason |
+| `a_cancellation_comes_back_after_etcd_lost_everything` registers its job | A little weaker while the job kept its lease |
+| `a_lender_that_has_missed_the_notice_of_an_exit…` waits for both repairs. **It had failed,** one run in four, as they now come in either order | It also demands at each look that the ended job is never listed. No second reader |
+| Two tests of escapes run for 6 s, not 10, with the same allowance | Acceptable: a plan is now tried again after 6.4 s, and a new test bounds long runs |
+| Three tests no longer demand that the first process's `exec` is refused | As strict for the new behaviour. `an_exec_without_proc_runs_locally` does not check the heap's release |
+| `step-with-threads-has-a-jobs-limits` became an ordinary test | As strict |
+| The fuzzer draws whether fibers are tuned | It covers the default now, and tuned fibers half as often |
+| The new check of pandas in short memory allows 24 MiB, not 12. **It had failed** for one merge | Eased. That merge is listed as an open bug. No second reader |
