@@ -23,7 +23,7 @@ For other refused calls, such as a strict seccomp filter, only a program does so
 The agent had taken the first process for one with a runtime in four places. It now measures it, keeps it on record as unseen, lets it join as a step, and takes its part in an ending.
 
 **Nothing that was far becomes local,** but for one case. So the tests are of what the next program will have, and not of what has changed: another user may have the right to userfaultfd, and another network may reach the lenders.
-The exception is a dynamically linked Go program. As a step it is local, because it cannot start programs from far memory. After `env GOGC=50` it is what the job is for. So it steps down only if the job has started something before.
+The exception is a dynamically linked Go program. As a step it is local, because it cannot start programs from far memory. After `env GOGC=50` it is what the job is for. So at first it stepped down only if the job had started something before. [That was a mistake](bugs/go-program-behind-a-wrapper-script-is-local.md), and it now stays far.
 
 ## What it costs
 

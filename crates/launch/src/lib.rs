@@ -41,8 +41,8 @@ pub use layout::{allows_own_addresses, most_argument_bytes, with_own_addresses};
 pub use link::Link;
 pub use orphaned_heaps::OrphanedHeaps;
 pub use program::{
-    HAS_SANITIZER, can_be_far, check_program, grants_privileges, is_a_program, is_executable, is_go_program,
-    names_sanitizer, suits_a_child,
+    HAS_SANITIZER, can_be_far, check_program, grants_privileges, is_a_program, is_executable, names_sanitizer,
+    suits_a_child,
 };
 pub use runtime::Runtime;
 pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};

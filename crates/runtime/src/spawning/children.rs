@@ -119,8 +119,12 @@ pub(crate) fn may_succeed(path: *const c_char, arguments: Strings, given: String
 
 /// Whether a variable says that the program is to be local, to be another job, or to be profiled.
 fn keeps_local(entry: &CStr) -> bool {
-    environment::value(entry, CHILDREN_VARIABLE).is_some_and(|value| value == "local")
+    asks_for_local(entry)
         || [HANDOVER_VARIABLE, "FARSIDE_PROFILE"].iter().any(|name| environment::value(entry, name).is_some())
+}
+
+pub(super) fn asks_for_local(entry: &CStr) -> bool {
+    environment::value(entry, CHILDREN_VARIABLE).is_some_and(|value| value == "local")
 }
 
 /// Whether an environment has a sanitizer loaded that needs far memory's addresses.

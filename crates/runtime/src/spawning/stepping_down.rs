@@ -13,7 +13,7 @@ use rustix::fs::Access;
 use rustix::process::{Uid, getegid, geteuid, getgid, getuid};
 use rustix::thread::{CapabilitySet, capability_is_in_ambient_set};
 
-use crate::c_library::environment::Strings;
+use crate::c_library::environment::{self, Strings};
 use crate::job::{self, Job};
 use crate::spawning::children;
 
@@ -48,12 +48,15 @@ fn network_namespace() -> Option<u64> {
 /// `given` is the environment for the `exec`, and is readable.
 pub(super) unsafe fn is_needed_for(job: &Job, program: &Path, given: Strings) -> bool {
     let Some(&(user, network)) = BEGINNING.get() else { return false };
-    // A Go program cannot start others from far memory. But if nothing else has run, it is what the job is for.
-    let is_late_go_program = || job.place.job_state.has_spawned() && farside_launch::is_go_program(program);
-    let is_unfit = || !farside_launch::can_be_far(program) || is_late_go_program();
+    let is_unfit = || !farside_launch::can_be_far(program);
+    // If nothing else has run, or the job began with that setting, it is meant for this program's own children.
+    let may_be_told = job.place.has_far_children && job.place.job_state.has_spawned();
+    // SAFETY: passed on to the caller.
+    let is_told = may_be_told && unsafe { environment::entries(given) }.any(children::asks_for_local);
     // SAFETY: passed on to the caller.
     let preloads_sanitizer = unsafe { children::preloads_sanitizer(given) };
-    preloads_sanitizer
+    is_told
+        || preloads_sanitizer
         || farside_shelter::privately(is_unfit)
         || rustix::fs::stat(c"/proc/self/fd").is_err()
         || !children::can_have_threads()

@@ -193,3 +193,35 @@ fn a_container_that_ends_with_a_local_last_command_leaves_no_reservation() {
         assert_eq!(job.wait(), 7);
     }
 }
+
+/// Whether a new block of the last command's is far. `build` makes the program `where` from `where.c`.
+fn is_last_command_far(build: &str, script: &str) -> bool {
+    let source = "void *malloc(unsigned long); int main(void) { return (long)malloc(20 << 20) >> 44 == 4 ? 7 : 8; }";
+    let (cluster, folder) = (cluster(), built(&format!("echo '{source}' > where.c; {build}")));
+    let outcome = job(&cluster, &folder, script).finish();
+    assert!([7, 8].contains(&outcome.status), "{outcome:#?}");
+    outcome.status == 7
+}
+
+#[test]
+fn a_dynamically_linked_go_program_stays_far_behind_a_wrapper_script() {
+    let build =
+        r#"echo '__attribute__((section(".go.buildinfo"))) char mark = 1;' >> where.c; clang-22 where.c -o where"#;
+    assert!(is_last_command_far(build, r#"cd "$(dirname ./where)"; exec ./where"#));
+}
+
+#[test]
+fn a_name_that_only_ends_like_a_sanitizers_keeps_no_program_local() {
+    let build = "echo 'void artisan_init(void) {}' > artisan.c; clang-22 -shared artisan.c -o libartisan.so
+        clang-22 -rdynamic where.c artisan.c -Wl,--no-as-needed,-rpath,$PWD -L. -lartisan -o where";
+    for script in ["env ./where", "./where; exit", "LD_PRELOAD=./libartisan.so exec ./where"] {
+        assert!(is_last_command_far(build, script), "{script}");
+    }
+}
+
+#[test]
+fn the_last_command_is_local_if_the_script_says_so() {
+    let build = "clang-22 where.c -o where";
+    assert!(!is_last_command_far(build, "/bin/true && FARSIDE_CHILDREN=local ./where"));
+    assert!(is_last_command_far(build, "FARSIDE_CHILDREN=local exec ./where"));
+}
