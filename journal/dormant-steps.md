@@ -29,7 +29,7 @@ Its mode is that of a small forked child, which the runtime already knew. When i
 - **Look-ahead** must know of every protected page in the program's image and stacks. Those calls are [noted](../crates/runtime/src/mappings/hidden.rs), and told afterwards. Handlers have their stand-ins from the beginning.
 - **The main thread's end** takes `/proc/self/mem` with it, so the start comes just before.
 
-**What is left:** for some milliseconds a start holds a few low descriptors. A thread that closes or replaces descriptors which it does not own, at that very moment, could break it.
+**What is left:** for some milliseconds a start holds a few low descriptors. A thread that closes or replaces descriptors which it does not own, at that very moment, could break it. [The standard ones](bugs/late-start-takes-a-closed-standard-descriptor.md) are guarded.
 
 ### Wrong guesses
 

@@ -13,4 +13,4 @@
   Making our threads processes of their own that share the memory: glibc cannot start those, and a debugger or a signal would miss them.
 - **Test:** `a_process_that_counts_its_threads_finds_only_its_own` in `tests/e2e/tests/processes/steps.rs` asks in over twenty ways; seen to fail without the fix.
 - **Cost:** a `read` tests one more bit, a `stat` three fields, and an `open` compares the file's name. None makes another system call, except for the first read of a file that has one of those names, and two for a batch of entries that has a folder with a number for its name.
-- **What is left:** the threads show to other processes, to a bare instruction, through a copy of the descriptor, and in a stream that `freopen` has opened or that a step opened while it was small.
+- **What is left:** the threads show to other processes, to a bare instruction, and through a copy of the descriptor.

@@ -1,6 +1,8 @@
 // A step that comes to need far memory late. Each argument is one deed. With -DLIBRARY it is the library that `load` opens.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <sched.h>
@@ -8,7 +10,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/fsuid.h>
 #include <sys/mman.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -82,6 +86,62 @@ static void *keep_busy(void *unused) {
   return (void *)failures;
 }
 
+// These three go on until the end, and return how often a standard descriptor was not what they had made it.
+static void *write_to_closed(void *unused) {
+  long failures = 0;
+  while (!is_over) failures += write(0, "line\n", 5) != -1 || errno != EBADF;
+  return (void *)failures;
+}
+
+static void *reopen_input(void *unused) {
+  long failures = 0;
+  while (!is_over) failures += close(0) || open("/dev/null", O_RDONLY) != 0;
+  return (void *)failures;
+}
+
+static void *replace_input(void *unused) {
+  long failures = 0;
+  while (fcntl(0, F_GETFD) < 0 && !is_over) {}
+  failures += dup2(1, 0) != 0;
+  while (!is_over) sched_yield();
+  return (void *)(failures + (write(0, "", 0) != 0));
+}
+
+static void fill_beside(void *(*routine)(void *)) {
+  pthread_t thread;
+  void *failures;
+  pthread_create(&thread, NULL, routine, NULL);
+  usleep(10000);
+  long far = (long)fill((void *)24);
+  is_over = 1;
+  printf("%d far\n", far && !pthread_join(thread, &failures) && !failures);
+}
+
+static void *fill_in_the_background(void *deed) {
+  struct sched_param none = {0};
+  struct { unsigned size, policy; long rest[5]; } idle = {sizeof idle, SCHED_IDLE};
+  int failed = IS("nice")                    ? nice(19) < 0
+               : IS("setpriority")           ? setpriority(PRIO_PROCESS, gettid(), 19)
+               : IS("sched_setscheduler")    ? sched_setscheduler(0, SCHED_IDLE, &none)
+               : IS("pthread_setschedparam") ? pthread_setschedparam(pthread_self(), SCHED_IDLE, &none)
+                                             : syscall(SYS_sched_setattr, 0, &idle, 0);
+  return failed ? NULL : fill((void *)24);
+}
+
+// Counts the threads, the runtime's among them, whose priority is not the caller's.
+static int threads_of_another_priority(void) {
+  char entries[8192];
+  int folder = open("/proc/self/task", O_RDONLY), count = 0;
+  for (long bytes; (bytes = bare(SYS_getdents64, folder, (long)entries, sizeof entries, 0)) > 0;) {
+    for (char *at = entries; at < entries + bytes; at += ((struct dirent64 *)at)->d_reclen) {
+      int thread = atoi(((struct dirent64 *)at)->d_name);
+      int niceness = getpriority(PRIO_PROCESS, thread), policy = sched_getscheduler(thread);
+      count += policy >= 0 && (policy != sched_getscheduler(0) || niceness != getpriority(PRIO_PROCESS, 0));
+    }
+  }
+  return count;
+}
+
 static long threads_in_kernel(void) {
   char text[4096] = "";
   long file = bare(SYS_open, (long)"/proc/self/status", O_RDONLY, 0, 0);
@@ -112,11 +172,21 @@ int main(int count, char **deeds) {
       for (int at = 0; at < CROWD; at++) far &= !pthread_join(threads[at], &result) && result;
       printf("%ld far\n", far);
     } else if (IS("fill_beside_a_busy_thread")) {
-      pthread_create(threads, NULL, keep_busy, NULL);
-      usleep(10000);
-      long far = (long)fill((void *)24);
-      is_over = 1;
-      printf("%d far\n", far && !pthread_join(threads[0], &result) && !result);
+      fill_beside(keep_busy);
+    } else if (IS("fill_beside_a_writer")) {
+      fill_beside(write_to_closed);
+    } else if (IS("fill_beside_reopening")) {
+      fill_beside(reopen_input);
+    } else if (IS("fill_beside_replacing")) {
+      fill_beside(replace_input);
+    } else if (IS("close_input")) {
+      close(0);
+    } else if (IS("lower")) {
+      setpriority(PRIO_PROCESS, 0, 19);
+    } else if (IS("fill_in_the_background")) {
+      if (pthread_create(threads, NULL, fill_in_the_background, deeds[++i]) || pthread_join(threads[0], &result)) return 3;
+      // That thread itself may linger for a moment.
+      printf("%d far\n", result && threads_of_another_priority() <= 1);
     } else if (IS("fill_after_main")) {
       pthread_create(threads, NULL, outlive_main, (void *)pthread_self());
       pthread_exit(NULL);
@@ -130,6 +200,14 @@ int main(int count, char **deeds) {
     } else if (IS("fork")) {
       int status;
       if (fork()) return wait(&status) < 0 || status;
+    } else if (IS("traced")) {
+      int status, child = fork();
+      deeds[i] = deeds[0];
+      if (!child) return ptrace(PTRACE_TRACEME, 0, 0, 0) || execv(deeds[i], deeds + i);
+      while (waitpid(child, &status, 0) == child && WIFSTOPPED(status)) {
+        ptrace(PTRACE_CONT, child, 0, WSTOPSIG(status) == SIGTRAP ? 0 : WSTOPSIG(status));
+      }
+      return status != 0;
     } else if (IS("stream_on_a_thread")) {
       if (pthread_create(threads, NULL, open_stream, NULL) || pthread_join(threads[0], &result) || !result) return 3;
     } else if (IS("count")) {
@@ -148,6 +226,9 @@ int main(int count, char **deeds) {
       if (bare(SYS_setrlimit, RLIMIT_AS, (long)&(struct rlimit){1000 * MIB, 1000 * MIB}, 0, 0)) return 3;
     } else if (IS("nobody")) {
       if (setgid(65534) || setuid(65534)) return 3;
+    } else if (IS("files_as_nobody")) {
+      setfsgid(65534);
+      setfsuid(65534);
     } else if (IS("chroot")) {
       if (chroot("/usr")) return 3;
     } else if (IS("bind")) {

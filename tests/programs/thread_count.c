@@ -12,6 +12,7 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <wchar.h>
 
 static char text[8192];
 
@@ -52,6 +53,12 @@ static void read_file(const char *folder, const char *name) {
   stream = fopen(path, "re");
   fread(text, 1, sizeof text, stream);
   show("fopen");
+  fread(text, 1, sizeof text, freopen(path, "r", stream));
+  show("freopen");
+  fclose(stream);
+  stream = fopen(path, "r");
+  for (wint_t at = 0, next; (next = fgetwc(stream)) != WEOF;) text[at++] = next;
+  show("wide");
   fclose(stream);
   file = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY);
   syscall(SYS_read, file, text, sizeof text);

@@ -11,7 +11,7 @@ use rustix::fs::{FileType, OFlags, makedev};
 
 use crate::allocation::allocators;
 use crate::c_library::environment::{self, Arrival, Strings};
-use crate::c_library::glibc::{end_job, exit_now, next, set_errno};
+use crate::c_library::glibc::{end_job, exit_now, next, read_text, set_errno};
 use crate::c_library::{bindings, caller, destructors, jumps, limits, sanitizers, symbols, usual_addresses};
 use crate::fork;
 use crate::job::{self, Job, descriptors, dormancy};
@@ -20,7 +20,7 @@ use crate::spawning::{children, stepping_down};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::state::{local_heap, placeholders};
-use crate::system_calls::{folders, sandboxes, small_children, syscalls, transfers};
+use crate::system_calls::{folders, priorities, sandboxes, small_children, syscalls, transfers};
 use crate::threads::{halting, ids, pthread};
 
 unsafe extern "C" {
@@ -69,9 +69,9 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
         None => {}
     }
     if Mode::get() != Mode::Plain {
-        let on_files = [transfers::replacements(), folders::replacements()].concat();
-        bindings::rebind_from_glibc(&on_files);
-        symbols::redirect(&[allocators::replacements(), on_files].concat())?;
+        let unexported = [transfers::replacements(), folders::replacements(), priorities::replacements()].concat();
+        bindings::rebind_from_glibc(&unexported);
+        symbols::redirect(&[allocators::replacements(), unexported].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
     } else if farside_profiler::start() {
         fork::watch_while_profiling()?;
@@ -123,16 +123,21 @@ fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
     farside_gate::prepare_without_threads(job_state.gatekeeper.load(SeqCst))?;
     limits::around_start(|| {
         prepare_program(job_state, false)?;
-        Ok::<_, Box<dyn Error>>(dormancy::begin(welcome, start_step)?)
+        Ok::<_, Box<dyn Error>>(dormancy::begin(welcome, start_step, pthread::is_only_thread)?)
     })?;
     fork::become_forked_child();
     job::allow_worker();
     stand_in_for_glibc();
     // The agent follows a job that one of its steps submits by that step's process slot.
-    if job::program_name() == "farside" {
+    // The gatekeeper cannot hand a bare call back to a step that has another tracer.
+    if job::program_name() == "farside" || is_traced() {
         job::become_worker();
     }
     Ok(())
+}
+
+fn is_traced() -> bool {
+    !read_text(c"/proc/thread-self/status").contains("\nTracerPid:\t0\n")
 }
 
 /// What every program of a job needs before it has a heap.
@@ -153,6 +158,7 @@ fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result
     pthread::prepare();
     syscalls::prepare(leave);
     folders::prepare();
+    transfers::prepare();
     Ok(())
 }
 
@@ -178,6 +184,7 @@ fn start_step(invitation: &'static Invitation) {
         })
     };
     fork::without_forks(|| {
+        let _plugs = descriptors::Plugs::insert();
         job::grow(|| {
             if dormancy::has_whole_reservation() {
                 start_child(invitation, start);

@@ -1,14 +1,15 @@
 //! Hides the runtime's descriptors from a program that closes or replaces descriptors that it did not open.
 
 use std::ffi::{c_int, c_long, c_uint};
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use farside_gate::{Call, Verdict, bypass};
+use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
 use crate::c_library::caller::{Caller, export_with_caller};
 use crate::c_library::glibc::{next, set_errno};
-use crate::job::{JOB, Job};
+use crate::job::{JOB, Job, dormancy, growth};
 use crate::state::mode::Mode;
 
 unsafe extern "C" {
@@ -27,6 +28,36 @@ pub(crate) fn has_room_for_shelter() -> bool {
     let room = libc::FD_SETSIZE as u64 / 2;
     // The folder's size is the number of open files.
     rustix::fs::stat(c"/proc/self/fd").is_ok_and(|folder| folder.st_size.cast_unsigned().max(room) + room <= limit)
+}
+
+/// Fills the standard descriptors that are closed, for the time of a late start. That opens files at the lowest free numbers,
+/// which the program's other threads may be reading or writing. On a plug those calls fail as they do on a closed descriptor.
+pub(crate) struct Plugs(Vec<OwnedFd>);
+
+impl Plugs {
+    pub(crate) fn insert() -> Self {
+        let open = || rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty()).ok();
+        Self(std::iter::from_fn(open).take_while(|plug| is_standard(plug.as_raw_fd())).collect())
+    }
+}
+
+impl Drop for Plugs {
+    fn drop(&mut self) {
+        // The program may have put a file of its own there.
+        let is_replaced = |plug: &OwnedFd| !rustix::fs::fcntl_getfl(plug).is_ok_and(|it| it.contains(OFlags::PATH));
+        self.0.drain(..).filter(is_replaced).for_each(std::mem::forget);
+    }
+}
+
+fn is_standard(descriptor: c_int) -> bool {
+    (0..=libc::STDERR_FILENO).contains(&descriptor)
+}
+
+/// A program that closes a standard descriptor counts on its next file to get that number, which no start must take meanwhile.
+fn expect_close(descriptor: c_int) {
+    if is_standard(descriptor) {
+        growth::expect_change_beside_threads();
+    }
 }
 
 /// A forked child must not hold its parent's connections open.
@@ -88,6 +119,7 @@ unsafe extern "C" fn close_for(descriptor: c_int, caller: Caller) -> c_int {
         // SAFETY: the caller's contract is passed on. Unlike glibc's `close`, this is no cancellation point.
         return if unsafe { libc::syscall(libc::SYS_close, descriptor) } == 0 { 0 } else { -1 };
     }
+    expect_close(descriptor);
     // SAFETY: the caller's contract is passed on.
     unsafe { __close(descriptor) }
 }
@@ -100,6 +132,8 @@ unsafe extern "C" fn dup2(from: c_int, onto: c_int) -> c_int {
 
 /// An `errno`, if either descriptor is the runtime's.
 fn objection_to_copy(from: c_int, onto: c_int) -> Option<c_int> {
+    // A start that is under way may have a descriptor there for the moment.
+    dormancy::await_start();
     [(from, libc::EBADF), (onto, libc::EBUSY)]
         .into_iter()
         .find_map(|(it, error)| farside_shelter::holds(it).then_some(error))
@@ -118,6 +152,8 @@ unsafe extern "C" fn dup3(from: c_int, onto: c_int, flags: c_int) -> c_int {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn close_range(first: c_uint, last: c_uint, flags: c_int) -> c_int {
+    expect_close(first.cast_signed());
+    dormancy::await_start();
     // SAFETY: the caller's contract is passed on.
     unsafe { close_unsheltered(first, last, flags) }.map_or_else(fail, |()| 0)
 }

@@ -31,6 +31,7 @@ struct Step {
     /// The processors that it began with.
     processors: Option<CpuSet>,
     start: fn(&'static Invitation),
+    is_only_thread: fn() -> bool,
 }
 
 static STEP: OnceLock<Step> = OnceLock::new();
@@ -41,12 +42,16 @@ static START: AtomicU32 = AtomicU32::new(OVER);
 static HAS_RESERVATION: AtomicBool = AtomicBool::new(false);
 
 /// Makes a new step dormant. `start` tries to give it a heap.
-pub(crate) fn begin(welcome: Welcome, start: fn(&'static Invitation)) -> std::io::Result<()> {
+pub(crate) fn begin(
+    welcome: Welcome,
+    start: fn(&'static Invitation),
+    is_only_thread: fn() -> bool,
+) -> std::io::Result<()> {
     reserve(&FAR_RANGE, libc::MADV_DONTDUMP)?;
     // The other advice keeps the two mappings apart. The gatekeeper knows a dormant process by this one.
     reserve(&POOL, libc::MADV_RANDOM)?;
     HAS_RESERVATION.store(true, SeqCst);
-    STEP.get_or_init(|| Step { welcome, processors: sched_getaffinity(None).ok(), start });
+    STEP.get_or_init(|| Step { welcome, processors: sched_getaffinity(None).ok(), start, is_only_thread });
     OWNER.store(std::process::id(), SeqCst);
     START.store(UNTRIED, SeqCst);
     Mode::Forked.set();
@@ -127,9 +132,9 @@ pub(super) fn has_been_forked() -> bool {
     HAS_BEEN_FORKED.load(SeqCst)
 }
 
-/// Whether this is a dormant step itself, and not one of its forked children.
-pub(super) fn is_unforked() -> bool {
-    is_this_process() && !has_been_forked()
+/// Whether this is a dormant process in which the caller is not the only thread.
+pub(super) fn has_other_threads() -> bool {
+    is_dormant() && STEP.get().is_some_and(|step| !(step.is_only_thread)()) && is_this_process()
 }
 
 /// Gives a dormant process its one chance to start a runtime, and returns when that is over.

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use super::{JOB, Job, dormancy, local_ranges, meter, rings};
-use crate::c_library::glibc::say;
+use crate::c_library::glibc::{errno, say, set_errno};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 
@@ -27,12 +27,15 @@ static HAS_WOKEN_EARLY: AtomicBool = AtomicBool::new(false);
 /// It may have far blocks, or adopted lines.
 static IS_LARGE: AtomicBool = AtomicBool::new(false);
 
+/// It has started a thread since its fork or its `exec`.
+static HAS_HAD_THREAD: AtomicBool = AtomicBool::new(false);
+
 thread_local!(static IS_MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
 
 /// Call it in the child of the C library's `fork`. After any other fork, that library's locks may be held for good.
 pub(crate) fn allow_worker() {
     ALLOCATED_BYTES.store(0, Relaxed);
-    [&HAS_WOKEN_EARLY, &IS_LARGE].iter().for_each(|flag| flag.store(false, Relaxed));
+    [&HAS_WOKEN_EARLY, &IS_LARGE, &HAS_HAD_THREAD].iter().for_each(|flag| flag.store(false, Relaxed));
     CANDIDATE.store(if CANDIDATE.load(Relaxed) == u32::MAX { u32::MAX } else { std::process::id() }, Relaxed);
     IS_MAIN_THREAD.set(true);
     meter::begin();
@@ -128,15 +131,30 @@ pub(crate) fn may_become_worker() -> bool {
 /// Nor could a dormant one that `has_own_allocator`. Its start would come under that allocator's lock, and would wait for the dynamic
 /// linker's, whose holder may be waiting for the allocator.
 pub(crate) fn expect_thread(has_own_allocator: bool) {
+    HAS_HAD_THREAD.store(true, Relaxed);
     if may_become_worker() && (has_own_allocator || !dormancy::is_dormant()) {
         become_worker();
     }
 }
 
 /// Call it before a call after which a dormant step might be unable to start a runtime, such as a change of user.
+///
+/// A forked child that has started no thread is most likely on its way to `exec`, and stays as it is.
 pub(crate) fn expect_loss_of_rights() {
-    if dormancy::is_unforked() && !Thread::current().is_inside() {
+    start_early_if(dormancy::is_this_process() && (!dormancy::has_been_forked() || HAS_HAD_THREAD.load(Relaxed)));
+}
+
+/// Call it before a call that is harmless to a later start only if the caller is the step's one thread.
+pub(crate) fn expect_change_beside_threads() {
+    start_early_if(dormancy::has_other_threads());
+}
+
+fn start_early_if(is_due: bool) {
+    if is_due && !Thread::current().is_inside() {
+        // Only by `errno` can the caller of `nice` tell a failure.
+        let error = errno();
         become_worker();
+        set_errno(error);
     }
     dormancy::await_start();
 }

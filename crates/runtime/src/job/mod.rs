@@ -34,9 +34,9 @@ use crate::state::backing::FarMemory;
 use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 pub(crate) use growth::{
-    MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_loss_of_rights, expect_thread,
-    forbid_workers, grow, has_little_far_memory, is_for_far_memory, is_mapping_for_far_memory, is_small,
-    may_become_worker, note_local_free, wake_for_addresses, wake_for_adoption,
+    MAX_GENERATIONS, allow_worker, are_workers_forbidden, become_worker, expect_change_beside_threads,
+    expect_loss_of_rights, expect_thread, forbid_workers, grow, has_little_far_memory, is_for_far_memory,
+    is_mapping_for_far_memory, is_small, may_become_worker, note_local_free, wake_for_addresses, wake_for_adoption,
 };
 use place::Place;
 use reporting::Reporter;

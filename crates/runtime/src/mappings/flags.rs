@@ -39,10 +39,15 @@ pub(super) fn is_locked(call: &Call) -> bool {
     call.int(3) & libc::MAP_LOCKED != 0 && call.int(2) & RIGHTS != 0
 }
 
+/// Whether it asks for low addresses that the program means to write.
+pub(crate) fn is_low_and_counted(call: &Call) -> bool {
+    call.int(3) & (MAP_32BIT | MAP_FIXED | libc::MAP_NORESERVE) == MAP_32BIT && call.int(2) & PROT_WRITE != 0
+}
+
 /// Refuses low addresses that could only take the job over its budget, unless the program says that it may not use them.
 pub(crate) fn admit_local(call: &Call) -> Result<(), c_int> {
     let low = 1 << 30..2 << 30;
-    if call.int(3) & (MAP_32BIT | MAP_FIXED | libc::MAP_NORESERVE) != MAP_32BIT || call.int(2) & PROT_WRITE == 0 {
+    if !is_low_and_counted(call) {
         return Ok(());
     }
     let taken_bytes: usize = local_ranges::all().iter().filter(|it| low.contains(&it.start)).map(|it| it.len()).sum();

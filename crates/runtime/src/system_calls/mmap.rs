@@ -11,7 +11,7 @@ use farside_cache::SignalMask;
 use farside_gate::{Call, MIN_FAR_BYTES, Verdict, bypass};
 
 use crate::c_library::caller::{Caller, export_with_caller, hookable};
-use crate::job::{is_for_far_memory, is_mapping_for_far_memory, local_ranges};
+use crate::job::{dormancy, is_for_far_memory, is_mapping_for_far_memory, local_ranges};
 use crate::mappings::{self, MAX_CHUNK_BYTES};
 use crate::state::backing::is_far;
 use crate::state::mode::Mode;
@@ -135,11 +135,14 @@ pub(crate) unsafe extern "C" fn mmap_for(
         return returned(thread.inside(|| map_far(&call)));
     }
     let is_much = caller.is_program() && maps_much(&call);
-    if is_much
-        && flags & libc::MAP_32BIT != 0
-        && let Err(error) = thread.inside(|| mappings::flags::admit_local(&call))
-    {
-        return returned(Err(error));
+    if is_much && flags & libc::MAP_32BIT != 0 {
+        // It is a part of a step's growth, and only a step that has started its runtime knows the budget.
+        if dormancy::is_dormant() && mappings::flags::is_low_and_counted(&call) {
+            is_for_far_memory(bytes);
+        }
+        if let Err(error) = thread.inside(|| mappings::flags::admit_local(&call)) {
+            return returned(Err(error));
+        }
     }
     // SAFETY: the caller's contract is passed on.
     let result = unsafe { make(&call, caller) };

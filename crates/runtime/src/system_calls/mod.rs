@@ -4,6 +4,7 @@ pub(crate) mod folders;
 pub(crate) mod mmap;
 pub(crate) mod namespaces;
 mod overcommit;
+pub(crate) mod priorities;
 pub(crate) mod program_break;
 pub(crate) mod references;
 pub(crate) mod sandboxes;

@@ -9,7 +9,7 @@ use crate::c_library::caller::Caller;
 use crate::c_library::limits::ExecNotice;
 use crate::system_calls::mmap::{mmap_for, mremap_for};
 use crate::system_calls::syscalls::{make, returned};
-use crate::system_calls::{folders, references, transfers};
+use crate::system_calls::{folders, priorities, references, transfers};
 use crate::threads::ids::note_new_user;
 
 /// All of x86-64's calls have lower numbers.
@@ -18,12 +18,14 @@ const CALL_NUMBERS: usize = 512;
 const TRANSFERS_AT_THE_POSITION: u32 =
     1 << libc::SYS_read | 1 << libc::SYS_write | 1 << libc::SYS_readv | 1 << libc::SYS_writev;
 
-/// For each call's number, whether the gate has a rule for it, or it may show the runtime's threads.
+/// For each call's number, whether the gate has a rule for it, or it may show or affect the runtime's threads.
 static IS_GATED: [bool; CALL_NUMBERS] = {
     let (mut table, mut index, mut number) = ([false; CALL_NUMBERS], 0, 0);
     while index < CALL_NUMBERS {
-        table[index] =
-            is_gated(number) || folders::is_served(number) || matches!(number, libc::SYS_read | libc::SYS_readv);
+        table[index] = is_gated(number)
+            || folders::is_served(number)
+            || priorities::is_watched(number)
+            || matches!(number, libc::SYS_read | libc::SYS_readv);
         (index, number) = (index + 1, number + 1);
     }
     table
@@ -125,6 +127,7 @@ pub(crate) unsafe extern "C" fn gated_syscall(
         if caller.is_runtime() {
             return returned(make(&call, caller));
         }
+        priorities::expect(number, first);
         if let Some(result) = folders::serve(&call) {
             return result;
         }

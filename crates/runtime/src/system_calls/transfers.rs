@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_cache::Intent;
-use farside_gate::Call;
+use farside_gate::{Call, bypass};
 use libc::FILE;
 
 use crate::c_library::glibc::{errno, next, read_memory, set_errno};
@@ -17,6 +17,10 @@ use crate::mappings::proc_files::{self, Buffers, POSITION, folder_of, is_far_off
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::system_calls::syscalls::returned;
+
+/// Of `_fileno` and `_flags2`, in `<bits/types/struct_FILE.h>`.
+const DESCRIPTOR_OFFSET: usize = 112;
+const FLAGS_OFFSET: usize = 116;
 
 /// The program has opened a `pagemap`, or has moved the position of one of these files to far memory.
 pub(crate) static HAS_SOUGHT: AtomicBool = AtomicBool::new(false);
@@ -73,6 +77,33 @@ stand_ins! {
     openat c"openat", openat64 c"openat64", __openat_2 c"__openat_2", __openat64_2 c"__openat64_2":
         (folder, path, flags, mode) then |file| opened(file, descriptor_in(folder), path);
     freopen c"freopen", freopen64 c"freopen64": (path, mode, stream) then |result| reopened(result, path, stream);
+}
+
+/// Every stream on a file is filled by one function of the C library's. This [diverts](crate::c_library::diversion) it, for the
+/// files that [count threads](thread_counts). Call it before the program runs.
+pub(crate) fn prepare() {
+    crate::c_library::diversion::replace(c"_IO_file_read", (fill_stream as *const ()).addr());
+}
+
+unsafe extern "C" fn fill_stream(stream: *mut FILE, to: usize, bytes: usize) -> c_long {
+    const IS_NO_CANCELLATION_POINT: c_int = 2;
+    type Read = unsafe extern "C" fn(usize, usize, usize) -> c_long;
+    // SAFETY: the C library gives a stream and a buffer, and that is the signature of its `read`.
+    unsafe {
+        let [descriptor, flags] =
+            [DESCRIPTOR_OFFSET, FLAGS_OFFSET].map(|at| stream.byte_add(at).cast::<c_int>().read());
+        let file = descriptor.cast_unsigned() as usize;
+        if thread_counts::is_suspect(descriptor)
+            && !Thread::current().is_inside()
+            && let Some(result) = transfer(Intent::Read, file, Buffers::One(to, bytes), POSITION)
+        {
+            return result;
+        }
+        if flags & IS_NO_CANCELLATION_POINT != 0 {
+            return returned(bypass(&Call::new(libc::SYS_read, &[file, to, bytes])));
+        }
+        look_up!(in_glibc, c"read" as Read)(file, to, bytes)
+    }
 }
 
 /// Amends the `result` of a call that is made through the C library's `syscall`.
@@ -227,13 +258,11 @@ macro_rules! open_locally {
 
 open_locally!(fopen c"fopen" *const c_char, Some; fopen64 c"fopen64" *const c_char, Some; fdopen c"fdopen" c_int, |_| None);
 
-/// A stream reads and writes without our stand-ins. So if `stream` is one of these files, the program gets one that uses them.
+/// A stream seeks and writes without our stand-ins. So if `stream` is one of the files about memory, the program gets one that uses them.
 ///
 /// # Safety
 /// It has just been opened with this `mode`, and by this `path` if there is one.
 unsafe fn serve_stream(stream: *mut FILE, mode: *const c_char, path: Option<*const c_char>) -> *mut FILE {
-    /// Of `_fileno`, in `<bits/types/struct_FILE.h>`.
-    const DESCRIPTOR_OFFSET: usize = 112;
     #[repr(C)]
     struct Callbacks([*const c_void; 4]);
     type Open = unsafe extern "C" fn(*mut FILE, *const c_char, Callbacks) -> *mut FILE;
@@ -269,8 +298,8 @@ unsafe fn serve_stream(stream: *mut FILE, mode: *const c_char, path: Option<*con
             return std::ptr::null_mut();
         }
         let path = path.map(|path| CStr::from_ptr(path).to_bytes());
-        let is_served = (path.is_none_or(proc_files::may_name_page_map) || thread_counts::is_suspect(descriptor))
-            && Thread::current().inside(|| proc_files::is_served(descriptor, 0));
+        let is_served = path.is_none_or(proc_files::may_name_page_map)
+            && Thread::current().inside(|| proc_files::is_page_map(descriptor));
         let is_open_on = |name: &str| {
             path.is_none_or(|path| path.ends_with(name.as_bytes()))
                 && Thread::current().inside(|| folder_of(descriptor, name).is_some())

@@ -75,6 +75,11 @@ fn a_step_gets_far_memory_by_and_after_bare_instructions() {
 }
 
 #[test]
+fn a_step_under_a_debugger_gets_far_memory_by_a_bare_instruction() {
+    assert_far_after(&["traced map_bare"]);
+}
+
+#[test]
 fn a_step_gets_far_memory_whatever_it_has_done_to_its_descriptors() {
     assert_far_after(&["close_all fill", "open_all fill"]);
 }
@@ -85,6 +90,32 @@ fn a_step_gets_far_memory_after_it_has_given_up_rights() {
         return skip("only root can give those up");
     }
     assert_far_after(&["nobody fill", "thread nobody fill_on_a_thread", "chroot fill", "no_more_threads nobody fill"]);
+}
+
+#[test]
+fn a_daemon_with_threads_gets_far_memory_after_it_has_given_up_rights() {
+    if !rustix::process::geteuid().is_root() {
+        return skip("only root can give those up");
+    }
+    assert_far_after(&["fork thread nobody fill", "fork thread chroot fill", "files_as_nobody fill"]);
+}
+
+#[test]
+fn a_late_start_leaves_the_standard_descriptors_to_the_other_threads() {
+    let lists = ["close_input fill_beside_a_writer", "fill_beside_reopening", "close_input fill_beside_replacing"];
+    assert_far_after(&lists.repeat(2));
+}
+
+#[test]
+fn a_background_thread_does_not_give_our_threads_its_priority() {
+    let ways = ["nice", "setpriority", "sched_setscheduler", "pthread_setschedparam", "sched_setattr"];
+    let lists = ways.map(|way| format!("fill_in_the_background {way}"));
+    assert_far_after(&lists.each_ref().map(String::as_str));
+}
+
+#[test]
+fn a_step_with_one_thread_may_lower_its_priority_and_close_its_input_without_a_start() {
+    assert_eq!(outputs_as_a_step(&["lower close_input thread count"]), ["2 threads\n"]);
 }
 
 #[test]

@@ -61,6 +61,11 @@ pub(crate) fn is_served(descriptor: c_int, offset: usize) -> bool {
     Kind::of(descriptor, offset).is_some()
 }
 
+/// Whether a descriptor is for a `pagemap` that [`transfer`] serves.
+pub(crate) fn is_page_map(descriptor: c_int) -> bool {
+    page_map::PageMap::of(descriptor).is_some()
+}
+
 /// Whether an `open` of `path` could give a `pagemap`: by its name, or by a link to a descriptor.
 #[inline]
 pub(crate) fn may_name_page_map(path: &[u8]) -> bool {
