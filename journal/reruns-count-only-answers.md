@@ -9,10 +9,10 @@ Nearly all took an absence for evidence. A missing entry meant a dead job, and a
 
 | Part | Rule |
 |---|---|
-| [Witnesses](../crates/cluster/src/reruns/witnesses.rs) | Up to eight lenders, by id, on other hosts. No rack has over half. They follow the members |
+| [Witnesses](../crates/cluster/src/reruns/witnesses.rs) | Up to eight lenders, by id, on other hosts. No rack has over half of the votes; its further ones are spare, and only keep claims. They follow the members |
 | [The permit](../crates/cluster/src/reruns/permit.rs) | Each yes lasts 10 s from its own question. It needs etcd's, or half of the witnesses'. During a change it needs half of both lists |
 | [The fence](../crates/cluster/src/reruns/fence.rs) | It ends a term after the order, and after the no that leaves no half. A no is an answer, a farewell, or the answer of a successor |
-| [A lender's book](../crates/lender/src/reruns.rs) | It keeps the rerun's no, and the job's latest claim of unseen processes |
+| [A lender's book](../crates/lender/src/reruns.rs) | It keeps the rerun's no, the exits that the lender has seen, and the job's latest claim of unseen processes |
 | Pleas | A lender that reaches etcd does there what the job would: it writes the entry, and then searches for orders |
 | Dormant entries | No command deletes an entry. One without a lease, an account or a port is moved aside for 30 days, and counts only for reruns |
 | [The keeper](../crates/cluster/src/directory/keeper.rs) | Every lender remembers every job, and writes back lost entries, later generations, orders, exits and farewells |
@@ -33,8 +33,8 @@ We began from a design on paper, with a small exhaustive model. These are the pl
 
 ## The simulator
 
-[It](../crates/cluster/tests/reruns/world.rs) runs the four real machines, and models the steps that drive them. Its four stories have crashes, pauses, one-sided cuts, partitions, late messages, reboots, new pods, retired hosts, unequal racks, replaced and suspended agents, static steps, and an etcd that is down, empty or old.
-A seed of all four takes about 30 ms in a debug build on a busy machine. CI runs 1,000, and the soak 100,000.
+[It](../crates/cluster/tests/reruns/world.rs) runs the four real machines, and models the steps that drive them. Its six stories have crashes, pauses, one-sided cuts, partitions, late messages, reboots, new pods, retired hosts, unequal racks, replaced and suspended agents, static steps, and an etcd that is down, empty or old.
+A seed of the first four takes about 30 ms in a debug build on a busy machine. CI runs 1,000, and the soak 100,000.
 
 - **Writing it** showed two holes before it ran. A lender could write a lost order back before the rerun looked, and so hide a gap in which etcd had said yes: the rerun now notices that the order's lease has changed. And a witness that crashed, and whose successor then left in good order, had nobody to speak for it.
 - **Seed 56,537** showed that the cure of the second was not enough: the entry that named the crashed witness was written only after the successor had left. A lender now notes its predecessor's end when it registers.
@@ -46,13 +46,16 @@ It does not cover quotas, `status`, the stopping of processes, or hosts with sev
 
 The first fix, that any sign of running outranks a stop, took every suspended job without far memory for a running one: lenders report the silence only of jobs that hold something. Two existing tests caught it, after it had been on the main branch for 13 minutes.
 
+A second test from outside found what the simulator lacked: [an operator](bugs/forgotten-job-runs-beside-its-rerun-without-etcd.md), [a keeper that forgets](bugs/restored-backup-blocks-the-rerun-of-an-ended-job.md),
+and a demand that [one crash leave no doubt](bugs/one-crashed-lender-blocks-a-rerun-in-unequal-racks.md) of static steps. It also showed [the price](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md) of naming witnesses by their ids.
+
 ## What it costs
 
 - A plain job: one write to etcd whenever one of its witnesses leaves or a missing one can be added, and nothing on its data path.
 - A lender: one more thread and client of etcd, and a copy of each job's entry.
 - A rerun within 3 s of anybody's return to etcd waits for that to settle.
 - The rerun of a job that was killed with its helpers waits 17 s even days later. Before, any `status` in between spared it that.
-- With racks of seven hosts and one, a job has two witnesses, and its rerun needs both.
+- With racks of seven hosts and one, a job has two voting witnesses, and its rerun needs both.
 - The protocol changes.
 - The crates `cluster` and `supervisor` were to end smaller, and have grown by about 800 lines: pleas, dormant entries and the keeper are new.
 

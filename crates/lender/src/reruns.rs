@@ -1,6 +1,6 @@
 //! What jobs and their reruns leave with a lender, for a job that cannot read the directory. It has no sockets and no clock.
 //!
-//! **Invariant:** once a lender has answered a job's rerun, or has [retired](Book::retire), it never says yes to that job again.
+//! **Invariant:** once a lender has answered a job's rerun, has heard of the job's end, or has [retired](Book::retire), it never says yes to that job again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -50,9 +50,14 @@ pub enum Question {
         /// Names the rerun.
         by: String,
     },
+    /// From an operator: the job is taken for dead. No rerun will look for it any more.
+    Forget {
+        /// The job that is to end, if it lives after all.
+        job: JobId,
+    },
 }
 
-/// The answer to either [`Question`].
+/// The answer to any [`Question`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer {
     /// `None` is a yes.
@@ -89,6 +94,8 @@ pub struct Book {
     notes: BTreeMap<JobId, Notes>,
     /// The keys of `notes`, oldest first.
     jobs: VecDeque<JobId>,
+    /// The latest jobs whose exit the directory has shown, oldest first. They are so many that they would crowd the notes out.
+    ended: VecDeque<(JobId, Fate)>,
     pleas: BTreeMap<JobId, String>,
     is_retired: bool,
 }
@@ -104,8 +111,10 @@ impl Book {
                 if let Some(plea) = plea.filter(|_| self.pleas.len() < MAX_PLEAS) {
                     self.pleas.insert(job, plea);
                 }
+                let end = self.ended.iter().find(|(ended, _)| *ended == job).map(|(_, fate)| fate.clone());
                 let notes = self.notes_on(job);
                 notes.claim = notes.claim.max(claim);
+                notes.fate = notes.fate.take().or(end);
                 notes
             }
             Question::Replace { job, by } => {
@@ -113,10 +122,23 @@ impl Book {
                 notes.fate = Some(Fate::Replaced(by));
                 notes
             }
+            Question::Forget { job } => {
+                let notes = self.notes_on(job);
+                notes.fate.get_or_insert(Fate::Forgotten);
+                notes
+            }
         };
         let relayed =
             notes.relayed.map(|(at, generation)| Relayed { age: now.saturating_duration_since(at), generation });
         Some(Answer { fate: notes.fate.clone(), claim: notes.claim, relayed })
+    }
+
+    /// Notes that the directory has the notice of a job's exit. A job that was silent may yet wake, and find no directory.
+    pub fn note_end(&mut self, job: JobId, fate: Fate) {
+        if self.ended.len() == MAX_JOBS {
+            self.ended.pop_front();
+        }
+        self.ended.push_back((job, fate));
     }
 
     /// The latest plea of each job that has made one since the last call.

@@ -12,7 +12,7 @@ use farside_wire::Secret;
 
 use farside_cluster::cluster::{self, ClusterOptions};
 use farside_cluster::liveness_probe::{Caller, Presence};
-use farside_cluster::{host, jobs, values};
+use farside_cluster::{host, jobs, reruns, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Beyond the grace, for the agent's own delays.
@@ -78,7 +78,7 @@ pub fn run(options: &Options) -> Result<()> {
             }
             Some(_) => {}
         }
-        directory.give_up(job).map_err(cluster::with_cure)?;
+        reruns::forget(job, &directory, &secret).map_err(cluster::with_cure)?;
         eprintln!("The lenders are taking back the memory of {wanted}.");
         return Ok(());
     }
@@ -112,7 +112,7 @@ fn ends_by(deadline: Instant, job: &JobRecord, directory: &Directory, secret: &S
             && directory.jobs()?.leased.iter().all(|it| it.id != job.id)
             && jobs::presence(job, &mut caller, directory, secret)? == Some(Presence::Unknown)
         {
-            return directory.give_up(job).map(|()| true);
+            return reruns::forget(job, directory, secret).map(|()| true);
         } else if Instant::now() >= deadline {
             return Ok(false);
         }

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
-use farside_wire::{JobId, LenderId};
+use farside_lender::reruns::Fate;
+use farside_wire::JobId;
 
 use super::connection::{Connection, Error};
 use super::exits::{EXIT_NOTICE_TIME, announce_exit};
-use super::records::{self, DORMANT_TIME, Dormant, Entries, FAREWELL_TIME, JobRecord};
+use super::records::{self, Cancellation, DORMANT_TIME, Dormant, Entries, FAREWELL_TIME, JobRecord};
 use super::{history, signed};
 use crate::host;
 
@@ -27,6 +28,9 @@ pub(crate) enum Loss {
     Entry(Box<JobRecord>),
 }
 
+/// Each by its key, with the time at which etcd last had it.
+type Farewells = BTreeMap<String, (Vec<u8>, Instant)>;
+
 struct Kept {
     record: JobRecord,
     /// The value from which that was read.
@@ -35,8 +39,6 @@ struct Kept {
     dormant_since: Option<u64>,
     /// The order to end it, with the time at which that runs out.
     order: Option<(Vec<u8>, Instant)>,
-    /// Those of its witnesses that have left while it was silent.
-    farewells: BTreeMap<LenderId, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -46,6 +48,10 @@ pub(crate) struct Keeper {
     ended: BTreeMap<JobId, Option<Vec<u8>>>,
     /// The keys of `ended`, oldest first.
     ended_in_order: VecDeque<JobId>,
+    /// The ends that have yet to be [taken](Self::take_ends).
+    new_ends: Vec<(JobId, Fate)>,
+    /// Those of all lenders, since a backup can bring back a job that names any.
+    farewells: Farewells,
     /// Whether it has read the notices of the exits from before its time.
     has_caught_up: bool,
 }
@@ -58,6 +64,7 @@ impl Keeper {
                 self.note_end(job, entries);
             }
         }
+        self.read_farewells(entries);
         let mut losses = Vec::new();
         let mut current = BTreeSet::new();
         let listed = records::jobs_under(entries, records::STARTED).map(|(job, value)| (job, value, false));
@@ -83,12 +90,29 @@ impl Keeper {
         let has_run_out = |since: u64| since + (DORMANT_TIME - CLOCKS_MARGIN).as_secs() < host::unix_seconds();
         self.jobs.retain(|job, kept| current.contains(job) || !kept.dormant_since.is_some_and(has_run_out));
         for (job, kept) in &mut self.jobs {
-            kept.compare_notes(entries, &mut losses);
+            kept.compare_notes(entries, &self.farewells, &mut losses);
             if !current.contains(job) {
                 losses.push(Loss::Entry(Box::new(kept.record.clone())));
             }
         }
         losses
+    }
+
+    /// The jobs whose exit it has seen since the last call, and what to tell each if it asks.
+    pub fn take_ends(&mut self) -> Vec<(JobId, Fate)> {
+        std::mem::take(&mut self.new_ends)
+    }
+
+    fn read_farewells(&mut self, entries: &Entries) {
+        let now = Instant::now();
+        let from_the_first = entries.range(records::FAREWELLS.to_owned()..);
+        for (key, value) in from_the_first.take_while(|(key, _)| key.starts_with(records::FAREWELLS)) {
+            match self.farewells.get_mut(key) {
+                Some((_, seen_at)) => *seen_at = now,
+                None => _ = self.farewells.insert(key.clone(), (value.clone(), now)),
+            }
+        }
+        self.farewells.retain(|_, (_, seen_at)| now - *seen_at < DORMANT_TIME);
     }
 
     /// Remembers a job's entry. False if it knows a later one.
@@ -105,14 +129,16 @@ impl Keeper {
         if self.jobs.get(&job).is_some_and(|kept| kept.record.generation > record.generation) {
             return false;
         }
-        let (order, farewells) = self.jobs.remove(&job).map(|kept| (kept.order, kept.farewells)).unwrap_or_default();
-        self.jobs.insert(job, Kept { record, value: value.to_vec(), dormant_since, order, farewells });
+        let order = self.jobs.remove(&job).and_then(|kept| kept.order);
+        self.jobs.insert(job, Kept { record, value: value.to_vec(), dormant_since, order });
         true
     }
 
     fn note_end(&mut self, job: JobId, entries: &Entries) {
         if self.ended.insert(job, entries.get(&records::cancel_key(job)).cloned()).is_none() {
             self.ended_in_order.push_back(job);
+            let order = records::decode::<Cancellation>(entries, &records::cancel_key(job));
+            self.new_ends.push((job, order.and_then(Cancellation::into_fate).unwrap_or(Fate::Forgotten)));
         }
         if self.ended_in_order.len() > MAX_ENDED
             && let Some(oldest) = self.ended_in_order.pop_front()
@@ -123,7 +149,7 @@ impl Keeper {
 }
 
 impl Kept {
-    fn compare_notes(&mut self, entries: &Entries, losses: &mut Vec<Loss>) {
+    fn compare_notes(&mut self, entries: &Entries, farewells: &Farewells, losses: &mut Vec<Loss>) {
         let (job, now) = (self.record.id, Instant::now());
         self.order.take_if(|(_, until)| now >= *until);
         match (entries.get(&records::cancel_key(job)), &self.order) {
@@ -140,10 +166,8 @@ impl Kept {
         }
         for lender in self.record.witnesses.iter().filter_map(|witness| witness.lender) {
             let key = records::farewell_key(lender);
-            match (entries.get(&key), self.farewells.get(&lender)) {
-                (Some(farewell), None) => _ = self.farewells.insert(lender, farewell.clone()),
-                (None, Some(farewell)) => losses.push(Loss::Note(key, farewell.clone(), FAREWELL_TIME)),
-                _ => {}
+            if let Some((farewell, _)) = farewells.get(&key).filter(|_| !entries.contains_key(&key)) {
+                losses.push(Loss::Note(key, farewell.clone(), FAREWELL_TIME));
             }
         }
     }
@@ -200,6 +224,39 @@ pub(crate) async fn list_again(connection: &Connection, record: &JobRecord) -> R
         let is_written = connection.bounded(client.txn(Txn::new().when(conditions).and_then([put]))).await?.succeeded();
         if is_written || connection.bounded(client.get(exit_key, None)).await?.count() > 0 {
             return Ok(());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::LenderId;
+
+    use super::*;
+
+    /// The lender has never heard of the job, which had ended before it started.
+    #[test]
+    fn a_farewell_comes_back_when_a_backup_brings_back_a_job_that_names_that_lender() {
+        let entry =
+            br#"{"id": 1, "name": "", "owner": "", "program": "", "host": "", "pid": 2, "local_memory_bytes": 0,
+                         "reserved_bytes": 0, "submitted_at": 0, "is_waiting": false,
+                         "witnesses": [{"host": "", "address": "127.0.0.1:1", "lender": 1}]}"#;
+        let [named, other] = [1, 2].map(|id| records::farewell_key(LenderId(id)));
+        let (mut keeper, accounts) = (Keeper::default(), BTreeSet::new());
+        keeper.compare(&Entries::from([(named.clone(), b"[]".to_vec()), (other, b"[]".to_vec())]), &accounts);
+        let losses = keeper.compare(&Entries::from([(records::started_key(JobId(1)), entry.to_vec())]), &accounts);
+        assert!(matches!(&losses[..], [Loss::Note(key, value, _)] if *key == named && value == b"[]"));
+    }
+
+    #[test]
+    fn each_exit_is_passed_on_once_with_the_order_that_has_caused_it() {
+        let order = records::encode(&Cancellation { by: "a rerun".to_owned(), grace: Duration::ZERO });
+        let mut entries = Entries::from([1, 2].map(|id| (records::exit_key(JobId(id)), records::MARK.to_vec())));
+        entries.insert(records::cancel_key(JobId(2)), order);
+        let mut keeper = Keeper::default();
+        for ends in [vec![(JobId(1), Fate::Forgotten), (JobId(2), Fate::Replaced("a rerun".to_owned()))], Vec::new()] {
+            keeper.compare(&entries, &BTreeSet::new());
+            assert_eq!(keeper.take_ends(), ends);
         }
     }
 }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use etcd_client::{Event, WatchOptions};
+use farside_lender::reruns::Fate;
 use farside_wire::JobId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -134,6 +135,11 @@ impl JobWatch {
             }
             sleep(RETRY_PAUSE).await;
         }));
+    }
+
+    /// The exits that [`Self::keep_listed`] has seen since the last call, each with what to tell a job that still asks.
+    pub fn take_ends(&mut self) -> Vec<(JobId, Fate)> {
+        self.keeper.take_ends()
     }
 
     /// Waits until something changes other than the contents of a job's entry, or for `patience`.

@@ -29,7 +29,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use etcd_client::KeyValue;
-use farside_lender::reruns::Claim;
+use farside_lender::reruns::{Claim, Fate};
 use farside_wire::{JobId, LenderId, Member, Secret, unify_hosts};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,7 @@ pub(crate) const DEPARTED: &str = "/farside/1/departed/";
 pub(crate) const JOBS: &str = "/farside/1/jobs/";
 pub(crate) const DORMANT: &str = "/farside/1/jobs/dormant/";
 pub(crate) const EXITED: &str = "/farside/1/jobs/exited/";
+pub(crate) const FAREWELLS: &str = "/farside/1/jobs/farewell/";
 pub(crate) const STARTED: &str = "/farside/1/jobs/started/";
 /// The entries of jobs are the last keys under [`JOBS`], from this one on.
 pub(crate) const FIRST_JOB_ENTRY: &str = "/farside/1/jobs/running/";
@@ -173,6 +174,9 @@ pub struct Witness {
     pub address: SocketAddr,
     /// Its id. Entries of earlier releases may lack that.
     pub lender: Option<LenderId>,
+    /// It only keeps the job's claims, as its rack would otherwise have over half of the votes.
+    #[serde(default)]
+    pub is_spare: bool,
 }
 
 impl Witness {
@@ -184,7 +188,7 @@ impl Witness {
 
 impl From<&Member> for Witness {
     fn from(lender: &Member) -> Self {
-        Self { host: lender.host.clone(), address: lender.address, lender: Some(lender.id) }
+        Self { host: lender.host.clone(), address: lender.address, lender: Some(lender.id), is_spare: false }
     }
 }
 
@@ -265,6 +269,13 @@ pub struct Cancellation {
     pub grace: Duration,
 }
 
+impl Cancellation {
+    /// An order without a grace, such as a rerun's, takes the job's permit away.
+    pub(crate) fn into_fate(self) -> Option<Fate> {
+        self.grace.is_zero().then_some(Fate::Replaced(self.by))
+    }
+}
+
 pub(crate) fn roster_key(address: SocketAddr) -> String {
     format!("{LENDERS}roster/{address}")
 }
@@ -298,7 +309,7 @@ pub(crate) fn dormant_key(job: JobId) -> String {
 }
 
 pub(crate) fn farewell_key(lender: LenderId) -> String {
-    format!("{JOBS}farewell/{lender}")
+    format!("{FAREWELLS}{lender}")
 }
 
 /// The values under a `prefix` whose keys end with the ids of jobs.

@@ -115,7 +115,7 @@ impl Fence {
 
     /// `looked_at` is when the latest look at etcd, the lenders and the job began.
     pub fn verdict(&self, looked_at: Instant) -> Verdict {
-        let witnesses = &self.job.witnesses;
+        let witnesses = witnesses::voters(&self.job.witnesses);
         let quorum = witnesses::quorum(witnesses.len());
         let mut times = Vec::from_iter(witnesses.iter().filter_map(|witness| self.no_since(witness)));
         let needed = witnesses.len() + 1 - quorum;
@@ -130,8 +130,10 @@ impl Fence {
             return Verdict::AwaitSilence;
         }
         // What a witness was told has ended with it, unless it has left a farewell.
-        let mute = witnesses.iter().filter(|witness| !witness.lender.is_some_and(|it| self.spoken.contains(&it)));
-        Verdict::Fenced { may_run_unseen: self.claim.has_unseen_processes || mute.count() >= quorum }
+        let all = &self.job.witnesses;
+        let mute = all.iter().filter(|witness| !witness.lender.is_some_and(|it| self.spoken.contains(&it)));
+        let may_be_lost = mute.count() >= witnesses::quorum(all.len());
+        Verdict::Fenced { may_run_unseen: self.claim.has_unseen_processes || may_be_lost }
     }
 
     /// Since when a witness has said no. Another lender at its address has succeeded it. One on its host has, or is asked by the job whenever it is.

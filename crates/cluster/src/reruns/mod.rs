@@ -15,12 +15,12 @@ use std::net::TcpStream;
 use std::time::Instant;
 
 use farside_lender::Lender;
-use farside_lender::reruns::Fate;
-use farside_wire::{JobId, Member};
+use farside_lender::reruns::{Fate, Question};
+use farside_wire::{JobId, Member, Secret};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::QUERY_TIMEOUT;
-use crate::directory::{Directory, Error, JobRecord, Witness, printable};
+use crate::cluster::{self, QUERY_TIMEOUT};
+use crate::directory::{Cancellation, Directory, Error, JobRecord, Witness, printable};
 use crate::{host, jobs};
 
 /// Whether `new` names the `job`, by its id or its name, and has the same owner.
@@ -63,8 +63,8 @@ impl Plea {
             let _ = directory.note_rerun(own);
         }
         // A rival that started at the same time has left no note that counts.
-        if let Some(order) = directory.cancellation(own.id)?.filter(|order| order.grace.is_zero()) {
-            return Ok(Some(Fate::Replaced(order.by)));
+        if let Some(fate) = directory.cancellation(own.id)?.and_then(Cancellation::into_fate) {
+            return Ok(Some(fate));
         }
         let reruns = [directory.reruns(&own.name)?, directory.reruns(&own.id.to_string())?].concat();
         // An etcd that is restored from a backup brings old reruns back. Only the clocks tell those.
@@ -88,6 +88,16 @@ pub fn relay_pleas(lender: &Lender, directory: &Directory) -> Result<(), Error> 
         let fate = plea.fate(directory)?;
         lender.with_book(|book| book.note_relayed(plea.record.id, plea.record.generation, asked_at, fate));
     }
+    Ok(())
+}
+
+/// Gives up a silent job on an operator's word. No rerun finds it then, so this tells its witnesses, which may not hear etcd.
+pub fn forget(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result<(), Error> {
+    directory.give_up(job)?;
+    // One that misses this reads the notice of the exit.
+    cluster::ask_all(job.witnesses.iter(), |Witness { lender, address, .. }| {
+        farside_lender::ask((*lender)?, *address, secret, Question::Forget { job: job.id }, QUERY_TIMEOUT).ok()
+    });
     Ok(())
 }
 

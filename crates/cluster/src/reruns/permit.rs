@@ -165,7 +165,8 @@ impl Permit {
 
     /// Whether every rerun will learn the claim of this `generation`, or a later one.
     pub fn is_on_record(&self, generation: u64) -> bool {
-        self.recorded_generation >= Some(generation) || self.quorum_since(generation).is_some()
+        self.recorded_generation >= Some(generation)
+            || self.terms.lists().all(|list| self.quorum_since(list, generation).is_some())
     }
 
     /// Whether it is time for [`Self::calls`].
@@ -217,18 +218,16 @@ impl Permit {
         }
         self.yeses.insert(call.lender, call);
         self.yeses.retain(|&lender, _| self.terms.lists().flatten().any(|witness| witness.lender == Some(lender)));
-        self.renewed_at = self.renewed_at.max(self.quorum_since(0));
+        let since = self.terms.lists().map(|list| self.quorum_since(&witnesses::voters(list), 0)).min().flatten();
+        self.renewed_at = self.renewed_at.max(since);
     }
 
-    /// The latest time since which a quorum of each list has said yes, to a claim of this `generation` or a later one.
-    fn quorum_since(&self, generation: u64) -> Option<Instant> {
-        let since = |list: &Vec<Witness>| {
-            let yeses = list.iter().filter_map(|witness| self.yeses.get(&witness.lender?));
-            let mut times = Vec::from_iter(yeses.filter(|it| it.claim.generation >= generation).map(|it| it.asked_at));
-            times.sort_unstable();
-            times.into_iter().nth_back(witnesses::quorum(list.len()) - 1)
-        };
-        self.terms.lists().map(since).min().flatten()
+    /// The latest time since which a quorum of the `list` has said yes, to a claim of this `generation` or a later one.
+    fn quorum_since(&self, list: &[Witness], generation: u64) -> Option<Instant> {
+        let yeses = list.iter().filter_map(|witness| self.yeses.get(&witness.lender?));
+        let mut times = Vec::from_iter(yeses.filter(|it| it.claim.generation >= generation).map(|it| it.asked_at));
+        times.sort_unstable();
+        times.into_iter().nth_back(witnesses::quorum(list.len()) - 1)
     }
 }
 

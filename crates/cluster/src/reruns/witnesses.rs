@@ -1,6 +1,7 @@
 //! The lenders on whose word a job may run without etcd. Its entry names them, so its rerun knows them.
 //!
 //! **Invariant:** a job needs a yes from a [`quorum`] of them, and its rerun a no from so many that no quorum is left.
+//! [Spare](Witness::is_spare) ones have no part in that. A claim is on record with a quorum of all, so that it outlasts any minority's crash.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,17 +16,20 @@ const MIN_WITNESSES: usize = 3;
 
 /// Picks lenders on different hosts, from as many racks as it can, and keeps the `present` ones where that is as good.
 ///
-/// One on the job's `own_hosts` would be cut off whenever the job is. No rack gets over half, since etcd may be lost with it.
+/// One on the job's `own_hosts` would be cut off whenever the job is. No rack gets over half of the [voters], since etcd may be lost with it.
 pub fn choose(
     members: &[Member],
     present: &[Witness],
     own_hosts: &[String],
     random: &mut fastrand::Rng,
 ) -> Vec<Witness> {
-    let is_new = |lender: &Member| present.iter().all(|witness| witness.lender != Some(lender.id));
+    // The present voters come first, and then the spare witnesses.
+    let newness = |lender: &Member| {
+        present.iter().find(|witness| witness.lender == Some(lender.id)).map_or(2, |witness| u8::from(witness.is_spare))
+    };
     let mut candidates = Vec::from_iter(members);
     random.shuffle(&mut candidates);
-    candidates.sort_by_key(|lender| (lender.draining, is_new(lender)));
+    candidates.sort_by_key(|lender| (lender.draining, newness(lender)));
     let mut hosts = BTreeSet::from_iter(own_hosts);
     candidates.retain(|lender| hosts.insert(&lender.host));
     candidates.truncate(candidates.iter().filter(|lender| !lender.draining).count().max(MIN_WITNESSES));
@@ -33,20 +37,28 @@ pub fn choose(
     let mut counts = BTreeMap::<&str, usize>::new();
     candidates.sort_by_cached_key(|&lender| {
         let turn = *counts.entry(lender.rack()).and_modify(|count| *count += 1).or_default();
-        (turn, is_new(lender))
+        (turn, newness(lender))
     });
     candidates.truncate(MAX_WITNESSES);
+    let mut spare = Vec::new();
     // The racks have taken turns, so the last candidate is in the largest.
     while let Some(last) = candidates.last() {
         let elsewhere = candidates.iter().filter(|lender| lender.rack() != last.rack()).count();
         if elsewhere == 0 || elsewhere >= quorum(candidates.len()) {
             break;
         }
-        candidates.pop();
+        spare.extend(candidates.pop());
     }
 
-    candidates.sort_by_key(|lender| lender.id);
-    candidates.into_iter().map(Witness::from).collect()
+    let mut chosen = Vec::from_iter(candidates.into_iter().map(Witness::from));
+    chosen.extend(spare.into_iter().map(|lender| Witness { is_spare: true, ..Witness::from(lender) }));
+    chosen.sort_by_key(|witness| witness.lender);
+    chosen
+}
+
+/// Those whose yes or no counts.
+pub fn voters(witnesses: &[Witness]) -> Vec<Witness> {
+    witnesses.iter().filter(|witness| !witness.is_spare).cloned().collect()
 }
 
 /// How many of so many witnesses a job must hear. With half, both the job and its rerun can do without any minority of them.
@@ -78,7 +90,7 @@ mod tests {
     fn the_loss_of_one_of_three_racks_stops_neither_a_job_without_etcd_nor_a_dead_jobs_rerun() {
         for count in 5..30 {
             let members = members(&[count / 3, (count + 1) / 3, count.div_ceil(3)]);
-            let witnesses = choose(&members, &[], &[], &mut fastrand::Rng::new());
+            let witnesses = voters(&choose(&members, &[], &[], &mut fastrand::Rng::new()));
             for rack in ["rack0", "rack1", "rack2"] {
                 let (lost, quorum) = (count_in(rack, &members, &witnesses), quorum(witnesses.len()));
                 assert!(witnesses.len() - lost >= quorum && lost < quorum, "{rack} of {count} hosts");
@@ -90,11 +102,12 @@ mod tests {
     fn the_largest_of_unequal_racks_is_not_needed_and_the_choice_lasts() {
         for racks in [&[3, 2][..], &[20, 1], &[1, 20, 1], &[2, 1], &[9, 3]] {
             let (members, mut random) = (members(racks), fastrand::Rng::new());
-            let witnesses = choose(&members, &[], &[], &mut random);
+            let chosen = choose(&members, &[], &[], &mut random);
+            let witnesses = voters(&chosen);
             for rack in ["rack0", "rack1"] {
                 assert!(witnesses.len() - count_in(rack, &members, &witnesses) >= quorum(witnesses.len()), "{racks:?}");
             }
-            assert_eq!(choose(&members, &witnesses, &[], &mut random), witnesses);
+            assert_eq!(choose(&members, &chosen, &[], &mut random), chosen);
         }
     }
 }

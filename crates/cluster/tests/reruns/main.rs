@@ -175,6 +175,37 @@ fn a_death_during_maintenance(seed: u64) {
     assert_eq!(outcome, Some(false), "maintenance holds up a dead job's rerun");
 }
 
+/// Each lender hears only the command, or only etcd.
+fn a_forgotten_job_wakes_without_etcd(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_suspended = true;
+    world.pass(12 * SECOND);
+    for host in &mut world.hosts {
+        let hears_etcd = world.random.bool();
+        host.cuts = Cuts { from_rerun: hears_etcd, etcd: !hears_etcd, ..Cuts::default() };
+    }
+    world.forget();
+    world.pass(SECOND);
+    (world.is_etcd_up, world.job.is_suspended) = (false, false);
+    for _ in 0..40 {
+        world.pass(TICK);
+        assert!(!world.is_job_running(), "a forgotten job has a permit");
+    }
+}
+
+/// With two hosts, the one that crashes may have been the only one to hear of a static step.
+fn a_death_and_one_crash(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_alive = false;
+    let host = some_host(&mut world);
+    world.crash(host);
+    world.start_lender(host);
+    world.start_rerun(&world.backup());
+    world.pass(20 * SECOND);
+    let outcome = world.rerun.and_then(|rerun| rerun.outcome);
+    assert_eq!(outcome, Some(world.hosts.len() == 2), "one crash holds up a dead job's rerun");
+}
+
 fn tell(story: fn(u64), seeds: Range<u64>) {
     for seed in seeds {
         assert!(std::panic::catch_unwind(|| story(seed)).is_ok(), "seed {seed} has failed");
@@ -204,6 +235,16 @@ fn no_maintenance_holds_up_a_dead_jobs_rerun() {
 }
 
 #[test]
+fn no_witness_says_yes_to_a_job_that_has_been_forgotten() {
+    tell(a_forgotten_job_wakes_without_etcd, QUICK_SEEDS);
+}
+
+#[test]
+fn one_restarted_lender_holds_up_no_dead_jobs_rerun_however_unequal_the_racks_are() {
+    tell(a_death_and_one_crash, QUICK_SEEDS);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn many_seeds_keep_jobs_and_reruns_apart() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
@@ -213,6 +254,8 @@ fn many_seeds_keep_jobs_and_reruns_apart() {
         a_partition_during_a_change_of_witnesses,
         maintenance_and_then_an_outage_of_etcd,
         a_death_during_maintenance,
+        a_forgotten_job_wakes_without_etcd,
+        a_death_and_one_crash,
     ] {
         tell(story, first..first + number("RERUNS_SEEDS", 100_000));
     }

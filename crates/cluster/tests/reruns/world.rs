@@ -296,6 +296,18 @@ impl World {
         }
     }
 
+    /// As `farside cancel --forget` does.
+    pub fn forget(&mut self) {
+        self.etcd.notes.has_exit = true;
+        let (witnesses, now) = (self.etcd.notes.entry.clone().expect("it is listed").witnesses, self.now);
+        for witness in witnesses.iter().filter_map(|witness| witness.lender) {
+            let host = self.host_of(witness).filter(|host| !host.cuts.from_rerun);
+            if let Some(lender) = host.and_then(|host| host.lender.as_mut()) {
+                lender.book.answer(Question::Forget { job: JOB }, now);
+            }
+        }
+    }
+
     /// Ends all faults, and starts a lender on each host that is not retired.
     pub fn heal(&mut self) {
         (self.is_etcd_up, self.hesitation) = (true, 0);
@@ -382,7 +394,11 @@ impl World {
             notes.farewells.entry(predecessor.id).or_default();
         }
         notes.add(&lender.kept);
+        let is_news = notes.has_exit && !lender.kept.has_exit;
         lender.kept.add(notes);
+        if let Some(fate) = notes.fate().filter(|_| is_news) {
+            lender.book.note_end(JOB, fate);
+        }
         if let Some(generation) = lender.pleaded_generation.take() {
             lender.book.note_relayed(JOB, generation, self.now, notes.fate());
         }

@@ -1,6 +1,6 @@
 //! Keeps on record whether the job has [unseen](Unseen) processes, for its [rerun](super::fencing).
 //!
-//! The record is in the job's entry, or else with a quorum of its witnesses. A job that reaches neither stands still anyway.
+//! The record is in the job's entry, or else with a quorum of its witnesses. An unseen process does not start before.
 
 use std::sync::Arc;
 use std::thread;

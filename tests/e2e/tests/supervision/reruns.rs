@@ -314,6 +314,18 @@ fn a_forgotten_job_ends_when_it_wakes_although_it_has_no_far_memory() {
 }
 
 #[test]
+fn a_forgotten_job_ends_when_it_wakes_although_etcd_is_down() {
+    let mut cluster = Cluster::start(2, "64MiB");
+    let job = script(&cluster, &NIGHTLY);
+    let (id, resume) = (cluster.status().jobs.remove(0).id, suspend(&cluster, &job));
+    let forgetting = cluster.farside(&["cancel", "--forget", &id]).finish();
+    cluster.etcd.kill();
+    resume();
+    forgetting.success();
+    assert_ends(job, "given up for dead");
+}
+
+#[test]
 fn a_job_that_lenders_hear_is_not_forgotten_although_its_agent_is_stopped() {
     let cluster = Cluster::start(2, "128MiB");
     let mut job = Ledger::filled(&cluster, &NIGHTLY[1..2]);

@@ -414,6 +414,9 @@ fn serve(
         }
         holder_keeper.keep();
         watch.keep_listed(&lender.jobs().into_iter().collect());
+        for (job, fate) in watch.take_ends() {
+            lender.with_book(|book| book.note_end(job, fate));
+        }
         let news = members.news().map(<[_]>::to_vec);
         if news.is_some() {
             absentees = members.absentees();
