@@ -285,7 +285,16 @@ impl Worker {
     fn read(&mut self, letter: Letter) {
         match letter {
             Letter::Accepted(socket) => {
-                if let Err(error) = self.adopt(socket) {
+                // A job that has only knocked may have hung up already.
+                let has_hung_up = |kind| {
+                    matches!(
+                        kind,
+                        io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset | io::ErrorKind::NotConnected
+                    )
+                };
+                if let Err(error) = self.adopt(socket)
+                    && !has_hung_up(error.kind())
+                {
                     tracing::warn!(%error, "could not take a connection");
                 }
             }
