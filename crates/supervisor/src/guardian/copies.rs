@@ -37,6 +37,8 @@ struct Known {
     /// The most that has been seen to arrive for each copy of the heap, whether or not a child needs that slab. One repair may wait
     /// behind another. Their sum never falls, and a repair that keeps failing adds to it only once.
     arrived_bytes: HashMap<(LenderId, SlabId), u64>,
+    /// The same for the copies that have since been seen complete. If one of those is made anew, that is progress.
+    completed_bytes: u64,
     /// The job's [wakings](Enquiry::wakings) before the members were last listed.
     listed_after: u32,
 }
@@ -174,7 +176,8 @@ impl Copies {
 
     /// A count that grows while the heap's repairs move, as far as the lenders' stock has shown them.
     pub fn arrived_bytes(&self) -> u64 {
-        self.known.lock().arrived_bytes.values().sum()
+        let known = self.known.lock();
+        known.completed_bytes + known.arrived_bytes.values().sum::<u64>()
     }
 
     /// Frees all of the heap's slabs but these. Its process must have gone. A lender that is away hears of it from the others.
@@ -243,7 +246,10 @@ impl Copies {
         let mut known = self.known.lock();
         for &(lender, address, ref stock) in &stocks {
             for copy in &stock.copies {
-                if copy.arrived_bytes > 0 {
+                if copy.condition.is_complete() {
+                    let most = known.arrived_bytes.remove(&(lender, copy.slab));
+                    known.completed_bytes += most.map_or(0, |most| most.max(copy.bytes));
+                } else if copy.arrived_bytes > 0 {
                     let most = known.arrived_bytes.entry((lender, copy.slab)).or_default();
                     *most = copy.arrived_bytes.max(*most);
                 }

@@ -114,7 +114,7 @@ impl Guardian {
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
                 Ok((Message::Estranged, _)) => one.is_estranged = true,
                 Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| {
-                    self.begin_sync(Sync { descendant: number, socket }, Effort::default());
+                    self.begin_sync(Sync { descendant: number, socket, least_unsaved: usize::MAX }, Effort::default());
                 }),
                 Ok((Message::Adopted(lines), socket)) => {
                     if one.userfault.as_ref().is_some_and(|userfault| one.memory.let_go(&lines, userfault)) {

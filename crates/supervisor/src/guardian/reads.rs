@@ -31,6 +31,8 @@ pub(crate) struct Sync {
     pub descendant: u64,
     /// Where the answer is awaited. A socket that closes without a word tells of a failure.
     pub socket: Kept,
+    /// The fewest slabs that have been seen to lack a copy. A repair that begins and ends between two looks shows only here.
+    pub least_unsaved: usize,
 }
 
 impl Sync {
@@ -136,10 +138,13 @@ impl Guardian {
         });
     }
 
-    pub(crate) fn end_sync(&mut self, number: u64, unsaved: usize, effort: Effort) {
+    pub(crate) fn end_sync(&mut self, number: u64, unsaved: usize, mut effort: Effort) {
         let Some(sync) = self.syncs.remove(&number) else { return };
         if unsaved == 0 {
             self.copy_rescued_lines(number, sync);
+        } else if unsaved < sync.least_unsaved {
+            effort.excuse();
+            self.begin_sync(Sync { least_unsaved: unsaved, ..sync }, effort);
         } else if !effort.has_outlasted(self.settings.unreachable_timeout) {
             self.begin_sync(sync, effort);
         }
