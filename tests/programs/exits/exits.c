@@ -40,13 +40,13 @@ void *realloc(void *old, size_t bytes) { return old ? memmove(malloc(bytes), old
 #endif
 
 #ifdef LOCKED_FILES
-static int locked_statx(int folder, const char *path, int flags, unsigned mask, void *status) {
+static int locked_rename(const char *from, const char *to) {
     pthread_mutex_lock(&lock), pthread_mutex_unlock(&lock);
-    return syscall(SYS_statx, folder, path, flags, mask, status);
+    return syscall(SYS_rename, from, to);
 }
 
-// The runtime calls this as it writes its statistics.
-__attribute__((constructor)) static void divert_statx(void) { divert("statx", locked_statx); }
+// The runtime calls this as it writes its statistics. It has no stand-in for it, which `divert` would find instead.
+__attribute__((constructor)) static void divert_rename(void) { divert("rename", locked_rename); }
 #endif
 
 // Holds it until this thread finds that it has been halted for long.
