@@ -30,6 +30,10 @@ pub(crate) fn retreat() -> bool {
 /// Like [`retreat`], but the first process may [step down](stepping_down) for it, if that has little in far memory.
 pub(crate) fn retreat_or_step_down() -> bool {
     let Some(job) = JOB.get().filter(|job| job.is_this_process() && job.place.is_first()) else { return retreat() };
+    // As a step, the program that the job is for could never be far again.
+    if !job.place.has_far_children && !stepping_down::is_last_command() {
+        return false;
+    }
     // One of our threads that has yet to begin would count as the program's.
     Thread::current().inside(own_threads::await_starts);
     if !job::has_little_far_memory(job) || !Thread::current().inside(pthread::is_only_thread) {

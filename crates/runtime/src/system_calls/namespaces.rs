@@ -21,6 +21,7 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
         // SAFETY: passed on to the caller. A call that has failed has changed nothing.
         let attempt = || unsafe { bypass(call) };
         match attempt() {
+            Err(error) if call.number == libc::SYS_setns && !enters_alone(call) => Err(error),
             Err(libc::EINVAL | libc::EUSERS) if retreat_or_step_down() => attempt(),
             Err(error @ (libc::EINVAL | libc::EUSERS)) if JOB.get().is_some_and(Job::is_this_process) => {
                 Thread::current().inside(|| {
@@ -32,4 +33,17 @@ pub(crate) unsafe fn make(call: &Call) -> Option<Result<usize, c_int>> {
             result => result,
         }
     })
+}
+
+/// Whether a `setns` names a namespace that only a process with one thread may enter. Any other would fail without our threads too.
+fn enters_alone(call: &Call) -> bool {
+    const NS_GET_NSTYPE: usize = 0xb703;
+    const KINDS: c_int = libc::CLONE_NEWUSER | libc::CLONE_NEWNS | libc::CLONE_NEWTIME;
+    let asked = call.int(1);
+    // SAFETY: this request takes no pointer.
+    match unsafe { bypass(&Call::new(libc::SYS_ioctl, &[call.arguments[0], NS_GET_NSTYPE])) }.map(c_int::try_from) {
+        Ok(Ok(kind)) => kind & KINDS != 0 && [0, kind].contains(&asked),
+        // It may stand for a process.
+        _ => asked & KINDS != 0,
+    }
 }

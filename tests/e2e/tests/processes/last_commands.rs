@@ -46,6 +46,10 @@ fn cluster() -> Cluster {
     Cluster::start(3, "256MiB")
 }
 
+fn stats_in(folder: &TempDir) -> serde_json::Value {
+    serde_json::from_slice(&std::fs::read(folder.path().join("stats.json")).unwrap()).unwrap()
+}
+
 /// Insists that the tool has run in the job's first process, after the work, and that the statistics have the work's figures.
 #[track_caller]
 fn assert_runs_last(cluster: &Cluster, folder: &TempDir, last_command: &str) {
@@ -53,8 +57,7 @@ fn assert_runs_last(cluster: &Cluster, folder: &TempDir, last_command: &str) {
     let expected = format!("{WORKS_OUTPUT}tool {}\n", job.pid());
     let outcome = job.finish();
     assert_eq!((outcome.status, &outcome.stdout), (7, &expected), "{last_command}: {outcome:#?}");
-    let stats = std::fs::read(folder.path().join("stats.json")).unwrap();
-    let stats: serde_json::Value = serde_json::from_slice(&stats).unwrap();
+    let stats = stats_in(folder);
     assert!(stats["cut_short"] == false && stats["written_bytes"].as_u64() > Some(0), "{last_command}: {stats:#}");
     wait_until("the job's end", || cluster.status().jobs.is_empty() && cluster.status().used_bytes() == 0);
 }
@@ -224,4 +227,16 @@ fn the_last_command_is_local_if_the_script_says_so() {
     let build = "clang-22 where.c -o where";
     assert!(!is_last_command_far(build, "/bin/true && FARSIDE_CHILDREN=local ./where"));
     assert!(is_last_command_far(build, "FARSIDE_CHILDREN=local exec ./where"));
+}
+
+#[test]
+fn a_namespace_that_is_out_of_reach_leaves_the_jobs_own_program_as_it_is() {
+    let (cluster, folder) = (cluster(), scratch());
+    for (children, call) in [("far", "setns(0, 0)"), ("local", "unshare(0x10000000)")] {
+        let script = format!("import ctypes; print(ctypes.CDLL(None).{call}, len(b'x' * (150 << 20)))");
+        let options = ["--local-memory=96MiB", "--stats=stats.json", "--children", children];
+        let output = cluster.run(&options, "/usr/bin/python3").args(["-c", &script]).current_dir(&folder).success();
+        assert_eq!(output, format!("-1 {WORKS_OUTPUT}"));
+        assert_ne!(stats_in(&folder)["written_bytes"], 0, "{call}");
+    }
 }
