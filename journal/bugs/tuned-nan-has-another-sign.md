@@ -17,7 +17,7 @@
   | A call that LLVM knows only the vector forms of, which becomes assembly afterwards | **Chosen.** Its name makes it count as one instruction |
 
 - **Test:** `all_versions_of_a_loop_choose_alike_between_two_nans` in `tests/e2e/tests/tuning/sameness.rs`; seen to fail without the fix.
-- **Cost** of that first fix: where two kinds of NaN meet, **more rows could differ from the stock build than before**, even in a local run: 2,133,333 in that case, as the stock vector loop takes the second. With one kind, all bits are the stock build's.
+- **Cost** of that first fix: where two kinds of NaN meet, **more rows could differ from the stock build than before**, even in a local run: 2,133,333 in that case, as the stock vector loop takes the second. With one kind, we took all bits to be the stock build's, [which was wrong](lone-nan-changes-sign-in-a-negated-product.md).
   A load is no longer part of the instruction. User seconds for 400 million local steps, three runs each on a crowded machine ([the jobs](../tuned-frames-on-fibers.md#numbers) showed no change):
 
   | Loop | Before | After |

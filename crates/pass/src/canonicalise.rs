@@ -93,6 +93,7 @@ pub fn canonicalise(
     growth::catch_new(module.unit());
     module.run_passes(FINISH)?;
     crate::settle::notes::unmark_operands(module.unit());
+    crate::settle::fold_negations(module.unit());
     Ok(())
 }
 

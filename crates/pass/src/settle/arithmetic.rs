@@ -4,8 +4,7 @@
 
 use std::collections::HashSet;
 
-use super::extremes;
-use super::notes;
+use super::{extremes, negations, notes};
 use crate::ir::{Builder, Function, Opcode, Unit, Value};
 
 const MULTIPLY_ADD: &str = "llvm.fmuladd.";
@@ -74,16 +73,21 @@ pub fn open_calls(function: Function) -> Vec<Value> {
 
 fn settle_multiply_add(call: Value, callee: Function, type_name: &str) {
     let (builder, terms) = (Builder::before(call), call.arguments());
+    let mut steps = Vec::new();
     let result = if fuses(call, type_name) {
         builder.call(builder.unit().declare(&format!("llvm.fma.{type_name}"), callee.ty()), &terms)
     } else {
         let product = builder.binary(Opcode::LLVMFMul, terms[0], terms[1]);
         notes::copy(call, product);
-        builder.binary(Opcode::LLVMFAdd, product, terms[2])
+        let sum = builder.binary(Opcode::LLVMFAdd, product, terms[2]);
+        steps = vec![product, sum];
+        sum
     };
     notes::copy(call, result);
     call.replace_uses_with(result);
     call.erase();
+    // Only the code generator sees the two steps in the stock build. LLVM's passes would take in other negations than it does.
+    negations::fold_in(steps);
 }
 
 /// Whether a call's processor has a fused instruction for a type such as `f64` or `v4f32`.

@@ -8,6 +8,8 @@ use crate::ir::{Builder, Function, Opcode, Unit, Value};
 
 /// How the name of a mark starts. LLVM takes it for an intrinsic, and so counts it as one instruction.
 const MARK: &str = "llvm.farside_mark.";
+/// What the mark says that stands for an [`UNFOLDED`] negation, so that LLVM does not move or fold that.
+const NEGATION: &str = "negation";
 
 /// Says that a negation is an instruction of its own, as all are in unoptimised code. It then changes the sign of a NaN.
 pub const UNFOLDED: &str = "farside.unfolded";
@@ -15,6 +17,11 @@ pub const UNFOLDED: &str = "farside.unfolded";
 /// Whether a value is a negation that the stock build may have made part of the operation that uses it.
 pub fn may_be_folded(value: Value) -> bool {
     value.opcode() == Some(Opcode::LLVMFNeg) && !value.has_metadata(UNFOLDED)
+}
+
+/// Whether a value is a negation that is an instruction of its own in the stock build.
+pub fn is_unfolded(value: Value) -> bool {
+    value.opcode() == Some(Opcode::LLVMFNeg) && value.has_metadata(UNFOLDED)
 }
 
 /// A step in which two NaNs may meet. `a * b + c` has both until it is settled.
@@ -100,14 +107,23 @@ pub fn mark_operands(unit: Unit) {
         operation.remove_metadata(&kind.key(winner));
         // LLVM must see a negation, to fold it as the stock build does.
         let Some(at) = (0..2).find(|&at| !may_be_folded(operation.operand(at))) else { continue };
-        let (operand, ty) = (operation.operand(at), operation.ty());
-        let name = format!("{MARK}{at}.{winner:?}.{}", ty.text().replace(['<', '>', ' '], ""));
-        let mark = unit.declare(&name, ty.function(&[ty]));
-        for attribute in ["memory", "nocallback", "nofree", "nosync", "speculatable", "willreturn"] {
-            mark.add_attribute(attribute);
-        }
-        operation.set_operand(at, Builder::before(operation).call(mark, &[operand]));
+        operation.set_operand(at, mark_operand(operation, at, &format!("{at}.{winner:?}")));
     }
+    let instructions = unit.definitions().into_iter().flat_map(Function::instructions);
+    for negation in instructions.filter(|&one| is_unfolded(one)) {
+        negation.replace_uses_with(mark_operand(negation, 0, NEGATION));
+        negation.erase();
+    }
+}
+
+fn mark_operand(operation: Value, at: usize, said: &str) -> Value {
+    let (builder, ty) = (Builder::before(operation), operation.ty());
+    let name = format!("{MARK}{said}.{}", ty.text().replace(['<', '>', ' '], ""));
+    let mark = builder.unit().declare(&name, ty.function(&[ty]));
+    for attribute in ["memory", "nocallback", "nofree", "nosync", "speculatable", "willreturn"] {
+        mark.add_attribute(attribute);
+    }
+    builder.call(mark, &[operation.operand(at)])
 }
 
 /// Replaces each mark by a note again, and puts the operands back in their old places.
@@ -118,6 +134,11 @@ pub fn unmark_operands(unit: Unit) {
         let place = usize::from(said.starts_with('1'));
         let winner = if said.contains("First") { Winner::First } else { Winner::Second };
         for call in mark.as_value().users() {
+            if said.starts_with(NEGATION) {
+                call.replace_uses_with(unfolded_negation(call.operand(0), call));
+                call.erase();
+                continue;
+            }
             for operation in call.users() {
                 let Some(kind) = first_step(operation).filter(|kind| kind.noted(operation).is_none()) else { continue };
                 if operation.operand(1 - place) == call {
@@ -133,4 +154,13 @@ pub fn unmark_operands(unit: Unit) {
         }
         mark.erase();
     }
+}
+
+/// An [`UNFOLDED`] negation of a `number`, before `next`, which is of the same type.
+pub fn unfolded_negation(number: Value, next: Value) -> Value {
+    // The builder would compute a constant's.
+    let negation = Builder::before(next).negate(next);
+    negation.set_operand(0, number);
+    negation.add_flag(UNFOLDED);
+    negation
 }

@@ -40,7 +40,10 @@ impl Module {
 
 fn hide_operations(unit: Unit) {
     let mut vector_forms = Vec::new();
-    for operation in in_versions(unit).into_iter().flat_map(Function::instructions) {
+    let versioned: HashSet<_> = in_versions(unit).into_iter().flat_map(Function::instructions).collect();
+    // Code that the stock build did not optimise is optimised now, with or without versions.
+    let instructions = unit.definitions().into_iter().flat_map(Function::instructions);
+    for operation in instructions.filter(|&one| versioned.contains(&one) || notes::is_unfolded(one)) {
         let is_swapped = notes::is_swapped(operation);
         if is_rare_and_open(operation) {
             outline(operation, is_swapped);
@@ -88,13 +91,16 @@ fn in_versions(unit: Unit) -> Vec<Function> {
 }
 
 /// The stem of the instruction for an operation whose first two operands may both be NaNs and may be swapped, or which is
-/// fused and has a negated operand; and all its operands.
+/// fused and has a negated operand, or is a negation that must stay; and all its operands.
 fn instruction_for(operation: Value) -> Option<(&'static str, Vec<Value>)> {
     if !operation.ty().element().unwrap_or(operation.ty()).is_float() {
         return None;
     }
     let target = Target::of(operation.block()?.function());
     let (mnemonic, operands) = match operation.opcode()? {
+        Opcode::LLVMFNeg if notes::is_unfolded(operation) && target.has_sse => {
+            return Some(("neg", operation.operands()));
+        }
         Opcode::LLVMFAdd => ("add", operation.operands()),
         Opcode::LLVMFMul => ("mul", operation.operands()),
         Opcode::LLVMCall if target.has_fma && is_fused(operation) => fused(operation),
@@ -159,7 +165,7 @@ fn outline(operation: Value, is_swapped: bool) {
     operation.erase();
 }
 
-fn is_fused(operation: Value) -> bool {
+pub(super) fn is_fused(operation: Value) -> bool {
     operation.callee().is_some_and(|callee| callee.name().starts_with("llvm.fma."))
 }
 
@@ -244,6 +250,11 @@ fn spell_out(call: Value, mnemonic: &str) -> Value {
 
 fn assemble(builder: &Builder, target: &Target, mnemonic: &str, operands: &[Value]) -> Value {
     let ty = operands[0].ty();
+    // The code generator cannot fold a negation into what it does not see.
+    if let [number] = *operands {
+        let hide = |value| pure_assembly(builder, "", "=x,0", &[value]);
+        return hide(builder.negate(hide(number)));
+    }
     let shape = if ty.lanes().is_some() { 'p' } else { 's' };
     let size = if ty.element().unwrap_or(ty).text() == "float" { 's' } else { 'd' };
     // Unless it is given an encoding, LLVM's assembler swaps the operands where that makes the instruction a byte shorter.
@@ -254,7 +265,11 @@ fn assemble(builder: &Builder, target: &Target, mnemonic: &str, operands: &[Valu
         _ if target.has_avx => (format!("{encoding} v{mnemonic}{shape}{size} $2, $1, $0"), "=x,x,x"),
         _ => (format!("{mnemonic}{shape}{size} $2, $0"), "=x,0,x"),
     };
-    let result = builder.assembly(&text, constraints, ty, operands);
+    pure_assembly(builder, &text, constraints, operands)
+}
+
+fn pure_assembly(builder: &Builder, text: &str, constraints: &str, operands: &[Value]) -> Value {
+    let result = builder.assembly(text, constraints, operands[0].ty(), operands);
     ["memory", "nounwind", "willreturn"].into_iter().for_each(|name| result.add_call_attribute(name));
     result
 }

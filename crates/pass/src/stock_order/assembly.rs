@@ -32,6 +32,8 @@ impl Source {
     /// How sure it is that two numbers are the same if both have this source.
     pub fn weight(self) -> i32 {
         match self {
+            // `a` and `-a` have all other sources in common.
+            Self::Line { maker: Maker::Negation, .. } => 8,
             Self::Line { .. } | Self::Parameter(_) => 4,
             Self::Invariant => 2,
             Self::FoldedLoad => 1,
@@ -44,6 +46,7 @@ impl Source {
 pub enum Maker {
     Product,
     Load,
+    Negation,
     Other,
 }
 
@@ -174,6 +177,9 @@ impl<'a> Listing<'a> {
                     (0, Maker::Load) => Source::FoldedLoad,
                     (line, maker) => Source::Line { line, maker },
                 }));
+                if earlier.name.starts_with("xorp") && !inputs.is_empty() {
+                    sources.insert(Source::Line { line: earlier.line, maker: Maker::Negation });
+                }
                 pending.extend(inputs.iter().map(|&input| (at, input)));
             }
         }

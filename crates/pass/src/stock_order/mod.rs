@@ -10,10 +10,12 @@
 mod assembly;
 mod steps;
 
+use llvm_sys::LLVMRealPredicate::LLVMRealOLT;
+
 use self::assembly::Listing;
 use self::steps::Step;
 use crate::frames::frozen::freeze;
-use crate::ir::{Function, Opcode, Value};
+use crate::ir::{Builder, Function, Opcode, Value};
 use crate::module::{LlvmError, Module};
 use crate::settle::notes::{self, Kind};
 use crate::settle::replay;
@@ -31,9 +33,13 @@ pub struct StockBuild {
     pub optimises: bool,
 }
 
-/// Whether two NaNs may meet in any of a module's sums and products.
+/// Whether two NaNs may meet in any of a module's sums and products, or its unoptimised code has a negation.
 pub fn has_open_orders(module: &Module) -> bool {
-    module.unit().definitions().into_iter().any(has_open_order)
+    let keeps_negation = |function: Function| {
+        function.attribute("optnone").is_some()
+            && function.instructions().into_iter().any(|one| one.opcode() == Some(Opcode::LLVMFNeg))
+    };
+    module.unit().definitions().into_iter().any(|function| has_open_order(function) || keeps_negation(function))
 }
 
 fn has_open_order(function: Function) -> bool {
@@ -42,12 +48,6 @@ fn has_open_order(function: Function) -> bool {
 
 /// Notes the stock build's choice on each operation for which the `assembly` of the module's [`numbered_copy`] shows one.
 pub fn note_stock_orders(module: &Module, stock: &StockBuild, assembly: &str) {
-    if !stock.optimises {
-        let instructions = module.unit().definitions().into_iter().flat_map(Function::instructions);
-        for negation in instructions.filter(|one| one.opcode() == Some(Opcode::LLVMFNeg)) {
-            negation.add_flag(notes::UNFOLDED);
-        }
-    }
     let (listing, steps) = (Listing::parse(assembly), Step::all_in(module.unit()));
     for block in steps.chunk_by(|one, next| one.operation.block() == next.operation.block()) {
         let (shown, merged): (Vec<_>, Vec<_>) = block.iter().partition(|step| listing.has_line(step.line));
@@ -62,6 +62,24 @@ pub fn note_stock_orders(module: &Module, stock: &StockBuild, assembly: &str) {
             if let Some(model) = alike.min_by_key(|other| other.line.abs_diff(step.line)) {
                 notes::copy(model.operation, step.operation);
             }
+        }
+    }
+    if !stock.optimises {
+        module.unit().definitions().into_iter().flat_map(Function::instructions).for_each(keep_signs);
+    }
+}
+
+/// Unoptimised code neither folds a negation, nor makes one of a product with -1.
+fn keep_signs(operation: Value) {
+    if operation.opcode() == Some(Opcode::LLVMFNeg) {
+        operation.add_flag(notes::UNFOLDED);
+    }
+    let is_product = matches!(operation.opcode(), Some(Opcode::LLVMFMul | Opcode::LLVMFDiv))
+        || Kind::all_of(operation) == [Kind::Sum, Kind::Product];
+    for at in (0..2).filter(|_| is_product && operation.ty().is_float()) {
+        let (builder, factor) = (Builder::before(operation), operation.operand(at));
+        if factor.is_constant() && !builder.compare_floats(LLVMRealOLT, factor, factor.ty().zero()).is_zero() {
+            operation.set_operand(at, notes::unfolded_negation(builder.negate(factor), operation));
         }
     }
 }

@@ -91,6 +91,7 @@ fn sources(lines: &Lines, loops: &Loops, operand: Value, operation: Value) -> Ha
                 _ => Maker::Other,
             };
             sources.insert(Source::Line { line, maker });
+            sources.extend((value.opcode() == Some(LLVMFNeg)).then_some(Source::Line { line, maker: Maker::Negation }));
         }
         let made_of = match value.opcode() {
             Some(LLVMPHI | LLVMFNeg | LLVMFreeze | LLVMBitCast | LLVMShuffleVector) => value.operands(),

@@ -102,6 +102,15 @@ fn a_fused_subtraction_gives_a_nan_the_stock_builds_sign_in_every_version() {
 }
 
 #[test]
+fn a_lone_nan_in_a_negated_product_has_the_stock_builds_sign() {
+    for flags in ["-O0", "-O2", "-O3 -march=native"] {
+        println!("{flags}");
+        let program = Program::compile("same/negated_products.c", &Vec::from_iter(flags.split(' ')));
+        assert_same_as_stock(&program, &["524288"], &["2097152"]);
+    }
+}
+
+#[test]
 fn comparisons_return_the_stock_builds_values() {
     let other = root().join("tests/programs/same/differences_other.c");
     for flag in ["-O0", "-O2", "-Os", "-flto=thin"] {

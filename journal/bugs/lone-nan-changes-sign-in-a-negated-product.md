@@ -1,0 +1,32 @@
+# With one kind of NaN, a negated product gave it the other sign
+
+**Status:** mended, but for some rare forms.
+
+- **Found by:** a test from outside. It is in b145d9d3 too.
+- **How it showed:** with `NAN` in a column, a tuned `out[i] -= k * a[i] * b[i]` gave `-nan` in each such row, and the stock build `nan`. `-(a[i] * a[i])` differed too.
+- **Cause:** a negation changes a NaN's sign, and a subtraction does not. So it matters which negations become instructions, and we chose otherwise than the stock build in four ways.
+
+  | Cause | Fix |
+  |---|---|
+  | LLVM's passes move a negation into a product, and its code generator takes it out again. It could not once our products were assembly | [The same folds](../../crates/pass/src/settle/negations.rs) are made just before the rewriting |
+  | We split `a * b + c` early, so those passes saw two steps which only the stock code generator sees. In `-k - a * b` they took in the other negation | The folds are made at the split too |
+  | In `a * -a` both operands had the same sources, so the stock order was a tie | A negation is a source of its own, and weighs most |
+  | At `-O0` every negation is an instruction, and `-1 * a` is a product. We optimise such code | Its negations are opaque calls during the passes, and lie between empty assembly afterwards. A negative factor becomes such a negation |
+
+- **Attempts,** measured on random programs of 24 loops with negations and one kind of NaN:
+
+  | Attempt | Loops that differ from the stock build |
+  |---|---|
+  | The first and third fix | Of 192 at `-O2` and `-O3 -march=native`, 2 against 6. But of 96 at `-O0`, 20 against 20, some of them new: the passes dropped the note that a negation must stay |
+  | Opaque negations at `-O0` | 2 of 144 there, both with `-1 *` |
+  | More programs at `-O2` and `-O3` | 2 of 576, which showed the second cause |
+  | All four, on new programs at `-O0`, `-O1`, `-O2`, with `-mfma` and with `-flto=thin` | **1 of 360, against 16** |
+  | Make every negation opaque | Not built: under `-flto` and in Rust the stock build inlines and folds after the bitcode that we have |
+
+- **Test:** `a_lone_nan_in_a_negated_product…` in `tests/e2e/tests/tuning/sameness.rs`. Six of its loops were seen to differ at `-O2` without this.
+- **Cost:** optimised code has the same instructions or fewer. Tuned `-O0` code keeps its `xorpd`s, and a module of it with a negation is compiled once more during tuning. Neither was timed.
+- **What is left:**
+  - The code generator moves a negation into a constant, as in `-3 / a * -b`, only if nothing else in the block uses that. So it does in a vector loop and in a tail, and not in an unrolled loop.
+    Only the assembly can tell, and we do not ask it.
+  - A negation makes a second kind of NaN. Where that meets the first, [the limits for two kinds](../nans-follow-the-stock-loop.md#what-is-left) hold.
+  - By reading: at `-O0`, a -1 that comes from a variable or an argument can still make a negation of a product.
