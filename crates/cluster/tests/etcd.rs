@@ -172,7 +172,8 @@ fn a_cancellation_comes_back_after_etcd_lost_everything() {
         }
         watch.keep_listed(&jobs);
     };
-    let _lease = directory.register_job(&job(1)).unwrap();
+    // Only the lender is left to write anything back.
+    drop(directory.register_job(&job(1)).unwrap());
     directory.cancel_job(JobId(1), &Cancellation { by: String::new(), grace: Duration::MAX }).unwrap();
     await_order(&mut watch);
     etcd.kill();
