@@ -27,6 +27,6 @@
 - **Cost:** optimised code has the same instructions or fewer. Tuned `-O0` code keeps its `xorpd`s, and a module of it with a negation is compiled once more during tuning. Neither was timed.
 - **What is left:**
   - The code generator moves a negation into a constant, as in `-3 / a * -b`, only if nothing else in the block uses that. So it does in a vector loop and in a tail, and not in an unrolled loop.
-    Only the assembly can tell, and we do not ask it.
+    Only the assembly can tell, and we do not ask it. [`tuned-negation-meets-a-constant`](../../tests/bugs/tuned-negation-meets-a-constant/run) shows that.
   - A negation makes a second kind of NaN. Where that meets the first, [the limits for two kinds](../nans-follow-the-stock-loop.md#what-is-left) hold.
   - By reading: at `-O0`, a -1 that comes from a variable or an argument can still make a negation of a product.
