@@ -14,3 +14,5 @@ A repair that writes are waiting for is called off if its lost lender returns. [
 `a_lender_that_answers_knocks_stays_up_and_one_that_pauses_is_a_suspect_within_the_patience` holds that a pause is noticed as soon as before.
 
 **Cost.** Nothing while answers take under 100 ms. A later one costs a TCP handshake for each quarter of the patience. A path that drops only large packets is noticed 1.2 s later, and lenders that cannot reach each other 0.8 s later.
+
+**What the fix broke.** At first every call dialled again, so an agent kept four connections to a paused lender for each question. `a_silent_lender_is_called_once…` failed for that. Questions wait 3 s, which covers TCP's own repeat, and now dial once.

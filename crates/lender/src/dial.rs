@@ -35,10 +35,12 @@ pub(crate) fn dial(
     role: Role,
     timeout: Duration,
 ) -> io::Result<Stream> {
+    // Every agent and command asks every lender. They wait for TCP's own repeats, so that a paused lender's queue does not fill.
+    let redials = if matches!(role, Role::Observer | Role::Control(_, 0)) { &[][..] } else { &REDIALS };
     // A lender speaks first, and a bridge does not.
     let socket = match bridge {
-        Some(bridge) => call(bridge, PollFlags::OUT, timeout)?,
-        None => call(address, PollFlags::IN, timeout)?,
+        Some(bridge) => call(bridge, PollFlags::OUT, redials, timeout)?,
+        None => call(address, PollFlags::IN, redials, timeout)?,
     };
     socket.set_nonblocking(false)?;
     socket.set_read_timeout(Some(timeout))?;
@@ -58,14 +60,14 @@ pub(crate) fn dial(
 }
 
 /// Returns the first of a few connections to become ready for `awaited`.
-fn call(address: SocketAddr, awaited: PollFlags, timeout: Duration) -> io::Result<Socket> {
+fn call(address: SocketAddr, awaited: PollFlags, redials: &[Duration], timeout: Duration) -> io::Result<Socket> {
     let open = || {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         tcp::tune(SockRef::from(&socket))?;
         tcp::connect(&socket, address).map(|()| socket)
     };
     let (began, mut sockets) = (Instant::now(), vec![open()?]);
-    for until in REDIALS.into_iter().filter(|&at| at < timeout).chain([timeout]) {
+    for until in redials.iter().copied().filter(|&at| at < timeout).chain([timeout]) {
         if let Some(index) = first_ready(&sockets, awaited, began, until)? {
             let socket = sockets.swap_remove(index);
             return socket.take_error()?.map_or(Ok(socket), Err);
