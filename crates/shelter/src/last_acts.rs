@@ -40,6 +40,8 @@ static FIRST: Part = Part::none();
 static FOLLOWER: Part = Part::none();
 /// One of its threads has begun the last acts.
 static LEAVER: Part = Part::none();
+/// One of its threads may be stuck with any lock, so that its last acts must neither lock nor allocate.
+static ENTANGLED: Part = Part::none();
 
 /// The id of the process that has some part. A forked child inherits none.
 struct Part(AtomicU32);
@@ -80,13 +82,14 @@ pub fn unshare_ending() {
 pub fn follow_ending(wind_up: fn(i32), watch: fn()) -> io::Result<()> {
     let follow = move || {
         let (ending, status) = (ending(), ending().await_decision(watch));
+        let is_entangled = ENTANGLED.is_ours();
         if FIRST.is_ours() || LEAVER.is_ours() && ending.has(Step::FirstIsDone) {
-            offer_message(ending, |text| posting::post_within(text.into(), PRINTING_TIME));
+            offer_message(ending, if is_entangled { print_directly } else { print_by_post });
         }
         if !LEAVER.take() {
             stand_by(status);
         }
-        leave(status, wind_up, HEAD_START)
+        leave(status, if is_entangled { |_| () } else { wind_up }, HEAD_START)
     };
     std::thread::Builder::new().name("farside-ending".into()).stack_size(STACK_BYTES).spawn(follow)?;
     FOLLOWER.take();
@@ -100,8 +103,10 @@ pub fn yield_to_ending() {
     }
 }
 
-/// Settles the job's status and message, unless another has. It is for a thread that must go on while the job ends.
+/// Settles the job's status and message, unless another has. It is for the `watch` of [`follow_ending`], when that finds that a
+/// thread may be stuck with a lock. This process then does not wind up.
 pub fn decide_ending(status: i32, why: impl Display) {
+    ENTANGLED.take();
     ending().decide(status, why);
 }
 
@@ -116,7 +121,7 @@ pub fn end_job_after(status: i32, why: impl Display, wind_up: fn(i32)) -> ! {
     let must_print = ending.decide(status, why) || FIRST.is_ours();
     ending.wait_for(Step::Decided, PRINTING_TIME);
     if must_print && !FOLLOWER.is_ours() {
-        offer_message(ending, |text| (say(text), true).1);
+        offer_message(ending, print_directly);
     }
     let status = ending.status().unwrap_or(status);
     if !is_foremost {
@@ -125,7 +130,16 @@ pub fn end_job_after(status: i32, why: impl Display, wind_up: fn(i32)) -> ! {
     leave(status, wind_up, 2 * HEAD_START)
 }
 
-fn offer_message(ending: &Ending, print: impl FnOnce(&str) -> bool) {
+fn print_directly(text: &str) -> bool {
+    say(text);
+    true
+}
+
+fn print_by_post(text: &str) -> bool {
+    posting::post_within(text.into(), PRINTING_TIME)
+}
+
+fn offer_message(ending: &Ending, print: fn(&str) -> bool) {
     if !ending.has(Step::Offered) && print(ending.message()) {
         ending.take(Step::Printed);
     }
@@ -198,5 +212,36 @@ fn exit(status: i32) -> ! {
     loop {
         // SAFETY: it takes no pointer.
         unsafe { libc::syscall(libc::SYS_exit_group, status) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watch_that_ends_the_job_waits_for_no_lock() {
+        const STATUS: i32 = 78;
+        const GIVE_UP_SECONDS: u32 = 60;
+        fn wait_for_a_lock(_status: i32) {
+            loop {
+                sleep(WINDING_UP_TIME);
+            }
+        }
+        // SAFETY: the child uses only the C library's allocator and threads, which a fork leaves sound, and never returns.
+        let child = unsafe { libc::fork() };
+        if child == 0 {
+            // SAFETY: it takes no pointer.
+            unsafe { libc::alarm(GIVE_UP_SECONDS) };
+            share_ending(&ALONE, true);
+            if follow_ending(wait_for_a_lock, || decide_ending(STATUS, "a handler may be stuck")).is_err() {
+                exit(1);
+            }
+            wait_for_a_lock(0);
+        }
+        let mut status = 0;
+        // SAFETY: the status is ours.
+        assert_eq!(unsafe { libc::waitpid(child, &raw mut status, 0) }, child);
+        assert!(libc::WIFEXITED(status) && libc::WEXITSTATUS(status) == STATUS, "{status:#x}");
     }
 }
