@@ -10,22 +10,33 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 
 Mended, wholly or in part:
 
+- [A Go program behind a wrapper script lost its far memory](bugs/go-program-behind-a-wrapper-script-is-local.md)
+- [A background thread gave the runtime its priority](bugs/low-priority-thread-gives-the-runtime-its-priority.md)
 - [A child that grew after all keys of threads were taken ended the job](bugs/worker-without-a-free-key-ends-the-job.md)
 - [A cluster that was sized by the rule refused its job's reservation](bugs/sized-cluster-refuses-a-reservation.md)
+- [A daemon with threads stayed local after `setuid`](bugs/daemon-with-threads-stays-local-after-setuid.md)
 - [A dead job that no command listed filled its owner's quota](bugs/unlisted-dead-job-fills-its-owners-quota.md)
 - [A dead job's rerun waited for the end of a rolling restart](bugs/rerun-waits-out-a-rolling-restart.md)
+- [A failed `setns` made the job's own program step down](bugs/failed-setns-makes-the-program-step-down.md)
+- [A forgotten job ran beside its rerun while etcd was down](bugs/forgotten-job-runs-beside-its-rerun-without-etcd.md)
 - [A forked child's sync failed while a slow repair was moving](bugs/childs-sync-fails-during-a-slow-repair.md)
+- [A forked child's sync fails during a moving repair, if its target has had the slabs before](bugs/childs-sync-fails-at-a-second-repair-to-one-lender.md)
 - [A job could crash a supported kernel](bugs/old-kernels-can-crash-in-a-move.md)
 - [A job ended if its children's snapshot took over two minutes to become local](bugs/slow-rescue-ends-the-job.md)
 - [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
 - [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
 - [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
+- [A job that woke in an outage of etcd was ended, although its data was safe](bugs/woken-job-is-ended-in-an-outage-of-etcd.md)
 - [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
+- [A late start took a step's closed standard descriptors](bugs/late-start-takes-a-closed-standard-descriptor.md)
 - [A lender in a container lost a `SIGTERM` that came before it had joined](bugs/starting-lender-misses-sigterm.md)
 - [A linked library's `closefrom` and `daemon` were skipped](bugs/linked-wrappers-of-closefrom-and-daemon-are-skipped.md)
 - [A long sweep never left page faults, and was never recorded there](bugs/long-sweep-never-leaves-page-faults.md)
+- [A program that called `dlopen` was refused, although it did not use `$ORIGIN`](bugs/dlopen-without-origin-is-refused.md)
 - [A program that counted its threads found the runtime's](bugs/rust-program-loses-its-time-zone.md)
 - [A program that was tuned into another folder loaded other libraries](bugs/tuned-program-in-another-folder-loads-another-library.md)
+- [A program that was tuned into its install folder needed the build folder](bugs/tuned-program-needs-the-build-folder.md)
+- [A program with "san" in a name ran locally](bugs/wrapped-program-with-san-in-a-name-is-local.md)
 - [A rack's loss that `status` called survivable stopped writes for good](bugs/survivable-loss-stops-writes.md)
 - [A rerun never ended a running job whose agent was stopped](bugs/rerun-never-ends-a-running-job-whose-agent-is-stopped.md)
 - [A rerun that waited for a suspended job held up the whole queue](bugs/stuck-rerun-holds-up-every-owners-queue.md)
@@ -34,11 +45,14 @@ Mended, wholly or in part:
 - [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
 - [A small `RUST_MIN_STACK` killed the job's agent](bugs/rust-min-stack-kills-the-agent.md)
 - [A step whose sanitizer was preloaded was refused](bugs/step-with-a-preloaded-sanitizer-is-refused.md)
+- [A step's mapping with `MAP_32BIT` escaped the budget](bugs/steps-low-mapping-escapes-the-budget.md)
 - [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
 - [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
 - [A tuned stable sort gave another order if its comparator read beyond an element](bugs/tuned-stable-sort-differs-with-full-text-fields.md)
+- [A wide read of a job's own `status` crashed it](bugs/wide-read-of-own-status-crashes.md)
 - [After `farside status`, a rerun ran beside a job that was cut off](bugs/status-unlists-a-cut-off-job-so-two-runs-publish.md)
 - [After a reboot, a rerun waited for ever on the very machine](bugs/rerun-waits-for-ever-after-its-machine-has-rebooted.md)
+- [After a restore of etcd, the rerun of a job that had ended waited for an operator](bugs/restored-backup-blocks-the-rerun-of-an-ended-job.md)
 - [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
 - [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
@@ -53,6 +67,7 @@ Mended, wholly or in part:
 - [Each step used 92 process ids](bugs/steps-wrap-the-process-ids.md)
 - [Every small step took ten times as long](bugs/every-small-step-takes-ten-times-as-long.md)
 - [In a worker, a page that was unmapped beside a locked robust mutex read as zeros](bugs/unmapped-page-beside-a-robust-mutex-reads-as-zeros.md)
+- [In unequal racks, one crashed lender made a dead job's rerun wait for an operator](bugs/one-crashed-lender-blocks-a-rerun-in-unequal-racks.md)
 - [Lenders announced the exit of a job that still ran](bugs/lenders-end-a-launchers-job-behind-a-firewall.md)
 - [Lowering the budget drove a loop off a good plan, and it stayed off](bugs/lowered-budget-drives-a-loop-off-its-plan.md)
 - [Moves put both copies of a slab in one rack](bugs/moves-join-copies-in-one-rack.md)
@@ -62,6 +77,7 @@ Mended, wholly or in part:
 - [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
 - [The end of a standstill continued a job that had been suspended meanwhile](bugs/standstill-wakes-a-suspended-job.md)
 - [The key exchange was P-384, although SECURITY.md said X25519](bugs/key-exchange-was-not-x25519.md)
+- [The last command ignored `FARSIDE_CHILDREN=local`](bugs/last-command-ignores-farside-children-local.md)
 - [The last command of `bash -c` ended the job](bugs/last-command-of-bash-c-ends-the-job.md)
 - [The lenders that `farside rehearse --scale` names refuse the `--reserve` that it names](bugs/forecast-lenders-refuse-its-reservation.md)
 - [The loss of a rack that was said to be survived stopped the job](bugs/rack-said-to-be-survived-stops-the-job.md)
@@ -73,6 +89,8 @@ Mended, wholly or in part:
 - [Under TLS, a job that wrote much kept breaking its own connections](bugs/tls-job-breaks-its-own-connections.md)
 - [Under TLS, the end of a pull waited for its whole timeout](bugs/tls-read-waits-while-it-holds-bytes.md)
 - [Under `-flto`, an installed archive's bitcode was compiled unchecked, and not tuned](bugs/installed-bitcode-is-trusted.md)
+- [Under a tracer, a step's bare mapping stayed local](bugs/traced-steps-bare-mapping-stays-local.md)
+- [With one kind of NaN, a negated product gave it the other sign](bugs/lone-nan-changes-sign-in-a-negated-product.md)
 - [With two racks, a healthy cluster refused arrays that it granted without them](bugs/two-racks-refuse-arrays.md)
 - [`--learn-from` multiplied old costs every night](bugs/learnt-costs-multiply-until-a-loop-cannot-escape.md)
 - [`--max-thrashing` ended healthy jobs, and called them many times as slow as they were](bugs/healthy-job-is-ended-for-thrashing.md)
@@ -83,8 +101,11 @@ Mended, wholly or in part:
 Open:
 
 - [A PHP script with 400 MiB of strings takes 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
+- [A container that ends with `unshare` leaves its memory](bugs/container-that-ends-with-unshare-leaves-its-memory.md)
 - [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
+- [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
+- [A job's writes wait for ever when all lenders are restarted during a repair](bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair.md)
 - [A lender that is resumed from a snapshot is believed](bugs/lender-resumed-from-a-snapshot-is-believed.md)
 - [A local step with threads aborts if a timer fires while it changes its user](bugs/change-of-user-aborts-under-a-timer.md)
 - [A plan decides whether a forked worker's sync is refused](bugs/workers-sync-is-refused-because-of-a-plan.md)
@@ -95,6 +116,9 @@ Open:
 - [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
 - [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
 - [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
+- [After a restart of all lenders the turns stop at the second successor, and reserved memory is refused for good](bugs/lenders-turns-stop-after-two-successors.md)
+- [An allocation that waits for the lenders' restart is refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
+- [An allocation waits on and on beside slow lenders that keep pausing](bugs/allocation-waits-on-beside-lenders-that-keep-pausing.md)
 - [As a container's first process, a job that cleans up its children ends with status 75](bugs/ending-its-children-ends-a-job-in-a-container.md)
 - [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
 - [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)

@@ -878,10 +878,12 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | `the_next_step_knows_the_lenders…` and `a_job_that_its_rerun_could_not_find…` have their first forms again | As strict or stricter. The first also pauses for 12 s |
 | In two tests of standstills, the lender that stays in reach is cut off from etcd too | Right: one that reaches etcd now keeps the job running |
 | The tour `replaced-jobs` lets a rerun start beside a frozen job whose process has ended. **It had failed** | Looser, but sound. It still fails on seed 1, for another reason |
-| `a_cancellation_comes_back_after_etcd_lost_everything` registers its job | A little weaker while the job kept its lease |
+| `a_cancellation_comes_back_after_etcd_lost_everything` registers its job | It was a little weaker while the job kept its lease, and now drops that at once |
 | `a_lender_that_has_missed_the_notice_of_an_exit…` waits for both repairs. **It had failed,** one run in four, as they now come in either order | It also demands at each look that the ended job is never listed. No second reader |
 | Two tests of escapes run for 6 s, not 10, with the same allowance | Acceptable: a plan is now tried again after 6.4 s, and a new test bounds long runs |
 | Three tests no longer demand that the first process's `exec` is refused | As strict for the new behaviour. `an_exec_without_proc_runs_locally` does not check the heap's release |
 | `step-with-threads-has-a-jobs-limits` became an ordinary test | As strict |
 | The fuzzer draws whether fibers are tuned | It covers the default now, and tuned fibers half as often |
 | The new check of pandas in short memory allows 24 MiB, not 12. **It had failed** for one merge | Eased. That merge is listed as an open bug. No second reader |
+| Four tests of exits stall the runtime in `rename`, not `statx`. **They had failed,** as their hook now found the runtime's stand-in, and stalled nothing | As strict: the assertions are the same |
+| Two unit tests of witnesses count only those that vote, as the list now has spare ones | The demands are the same. No second reader |
