@@ -331,3 +331,20 @@ A copy of `jobs-given-up` continues the stopped processes after 8 s, and differs
 
 `family` holding on this seed does not mend it on seed 91723, where [syncs still lack room](narrowing-snapshots.md#what-is-left).
 The project's own checker, and the outside reproducers, are among [the long checks](long-checks.md#at-79026bdb).
+
+## With TLS, at b145d9d3 and 19a26dbd
+
+Of 92 scenarios, 82 held at b145d9d3 on seed 731905, and 85 at 19a26dbd on seed 480217. The seeds differ, and the machine was crowded. The later run showed no wrong answer and no loss.
+`jobs-replaced`, `orphan-outlives-two-racks`, `reruns-after-etcds-loss` and `host-fails-during-a-move` had failed, and held on that seed and on 480218.
+
+| Still fails | Promise | Cause |
+|---|---|---|
+| `sorts-and-appends` | 49 | `qsort` of wide rows crawls |
+| `budget-falls-far` | 49 | Inserts thrash. It held at b145d9d3: see [the governor](every-verdict-expires.md#what-is-left) |
+| `jobs-given-up` | 18 | The scenario expects a rerun beside a suspended job, which waits |
+| `helper-killed-for-good` | 105 | A killed guardian ends the job |
+| `frees-make-room-for-others`, `orphan-syncs-beside-hidden-lender`, `orphan-in-a-full-cluster` | 22, 10, 20 | [Open bugs](../tests/bugs/README.md) |
+
+**The rig had to be changed for the later run.** It tells lenders apart by a preloaded `connect`. Since 8c5ffe6f they dial by a bare system call, in `crates/transport/src/tcp.rs`, so faults between lenders missed their repairs, and `sync-after-loss` failed three times in three.
+With a library that also sees those calls it held, and so did 37 scenarios that were run again. `tests/bugs/orphans-sync-fails-beside-one-unreachable-lender` preloads the same `connect`; its bug shows with either library.
+Dialling through the C library again would let such tools see every connection. That has not been tried.
