@@ -345,6 +345,8 @@ Of 92 scenarios, 82 held at b145d9d3 on seed 731905, and 85 at 19a26dbd on seed 
 | `helper-killed-for-good` | 105 | A killed guardian ends the job |
 | `frees-make-room-for-others`, `orphan-syncs-beside-hidden-lender`, `orphan-in-a-full-cluster` | 22, 10, 20 | [Open bugs](../tests/bugs/README.md) |
 
-**The rig had to be changed for the later run.** It tells lenders apart by a preloaded `connect`. Since 8c5ffe6f they dial by a bare system call, in `crates/transport/src/tcp.rs`, so faults between lenders missed their repairs, and `sync-after-loss` failed three times in three.
-With a library that also sees those calls it held, and so did 37 scenarios that were run again. `tests/bugs/orphans-sync-fails-beside-one-unreachable-lender` preloads the same `connect`; its bug shows with either library.
-Dialling through the C library again would let such tools see every connection. That has not been tried.
+**The rig had to be changed for the later run.** It tells lenders apart by a preloaded `connect`. From 8c5ffe6f on, their pulls and caretakers dialled by a bare system call, so faults between lenders missed their repairs, and `sync-after-loss` failed three times in three.
+With a library that also sees those calls it held, and so did 37 scenarios that were run again.
+
+That was a side effect: to make several calls at once, the commit took the transport's `tcp::connect`, which jobs and relays already used. That function now calls the C library, so a preloaded `connect` sees all of a lender's calls, its relays' too, which it did not at b145d9d3.
+A job's calls stay unseen, as the runtime has a `connect` of its own that is no cancellation point. The test is `crates/transport/tests/interposed.rs`.

@@ -6,7 +6,6 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recvmsg, sendmsg};
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -65,11 +64,11 @@ pub fn suits(socket: &impl AsFd, address: SocketAddr) -> bool {
     SockRef::from(socket).domain().is_ok_and(|domain| domain == Domain::for_address(address))
 }
 
-/// Starts to connect a socket from [`open`].
+/// Starts to connect a socket from [`open`]. It calls the C library, so that a proxy which is preloaded into a lender sees every call.
 pub fn connect(socket: impl AsFd, address: SocketAddr) -> io::Result<()> {
-    match rustix::net::connect(socket, &address) {
-        Ok(()) | Err(Errno::INPROGRESS) => Ok(()),
-        Err(error) => Err(error.into()),
+    match SockRef::from(&socket).connect(&address.into()) {
+        Err(error) if error.raw_os_error() == Some(libc::EINPROGRESS) => Ok(()),
+        started => started,
     }
 }
 
