@@ -1,24 +1,31 @@
-# A lender that is resumed from a snapshot is believed
+# A lender that was resumed from a snapshot was believed
 
-**Status:** open. Its reproducer is `tests/bugs/lender-resumed-from-a-snapshot-is-believed`.
+**Status:** mended, but for [one narrow race](#what-is-left).
 
-**Found by:** a test of the store from outside, at b145d9d3.
+- **Found by:** a test of the store from outside, at b145d9d3.
+- **How it showed:** a live snapshot was taken of a lender's virtual machine. The job rewrote its heap, and synced. The machine crashed, and was resumed from the snapshot. The job said `answers again`, and a further sync returned 0.
+  After the other lender's crash it read 96 MiB of its *previous* values, and exited with 0. A job that was suspended meanwhile read 24 MiB of them, although the lenders had repaired for it.
+- **Cause:** only epochs told old memory from new, and they move at faults, not at writes. The resumed lender had the same id, account number and epochs.
+- **Fix:** each slab has a [version](../../crates/wire/src/version.rs): the epoch of its latest write, and the number of writes in that epoch. The job counts those that have completed, and each copy those that it has admitted, so a sound copy is never behind.
+  - Every read, write, part of a bundle, fence and pull names the job's version, and so does the guardian. A copy that is behind refuses, and the fence that follows drops it.
+  - A session that follows a lost one verifies all copies on its lender, before any sync counts on them.
+  - A caretaker's clone takes its source's version, so an old copy stays old wherever it goes. Caretakers keep and clone the latest of an epoch.
+- **Test:** in the simulator, `a_lender_that_is_resumed_from_a_snapshot_is_never_believed`. `tests/bugs/lender-resumed-from-a-snapshot-is-believed` has the real virtual machine.
+- **Cost:** 8 bytes in each request and each part of a bundle. A read costs a load at each end, and a write an atomic update of its slab's count at each. A broken session costs one small command for each slab on that lender. The protocol changes.
 
-**Promise** 15: "A lender that comes back with old memory, or with none, is never believed." Also 1, 2, 32 and 105.
+| Option | Against it |
+|---|---|
+| The lender notices by itself, from vmgenid or a jump of its clock | Not every hypervisor gives either, and the job's first request can come before the lender has looked |
+| Check at each handshake | A pooled connection that has been idle since the snapshot lives on |
+| One count for each account, as the finder proposed | A caretaker's clone of an old copy lies in a sound account. And other slabs' writes can make up the count |
+| Number each write, and keep the highest | Threads' writes arrive out of order, so a snapshot can have the highest and lack a lower one |
+| One count for all epochs | Each failed write would leave a copy ahead for good, and so hide one lost write |
+| Put the count in replies | The stale copy would take writes, and could catch up before the job had looked |
 
-**How it shows.** A lender runs in a virtual machine, of which a live snapshot is taken. The job rewrites its heap, and syncs. The machine crashes, and is resumed from the snapshot.
-The job says `answers again`, `farside status` shows two copies of everything, and a further sync returns 0. After the other lender's crash the job reads 96 MiB of its *previous* values, and exits with 0.
-That crash only steers the reads: the old copy is on the route, and any read may go to it. With a snapshot from after the writes, the same steps give the right answer.
+## What is left
 
-**Who meets it.** Lenders in virtual machines that are reverted, or restored with their memory. Uncommon. It needs a slab whose epoch has not moved since the snapshot, and which the job has not
-repaired before the machine is back: two hosts, a suspended job, or a repair that outlasts the restore. `LENDERS=3 ./run` has the suspended job, which read 24 MiB of old values although the lenders had repaired for it.
-
-**Cause.** Only epochs tell old memory from new, and they move at faults, not at writes. The resumed lender has the same id and account number (crates/store/src/protocol/coordinator/mod.rs:273),
-and its copies' epoch equals the floor. So `is_good` (crates/lender/src/ledger/mod.rs:78) holds, and the next fence takes them in. Caretakers go by the same rule (caretaker/mod.rs, rule 1).
-`stale-copy-returns` covers only a lender that was paused or cut off, whose memory never goes back.
-
-**A cure.** Each account counts the writes that it has applied, and every trailer and answer carries the count. The job keeps the highest that it has had from each lender. A lower one in a new session
-means `handle_closed_account`, and that the lender must drop its copies; data connections need the same check before their first reply is used. For caretakers, put a count for each copy in `Held`.
-Cheaper, and partial: a lender ends itself when the machine's generation id changes (vmgenid), or when its wall clock has jumped ahead of its monotonic one.
-
-A test needs no virtual machine in the simulator: clone a lender's ledger, and put it back.
+- A count does not say *which* writes a copy has. If the resumed copy has or gets as many other writes as it has lost, it passes until those complete. They must have been addressed to that slab before the first lost one completed.
+  So the machine has to crash, and be back, while writes are in flight that are as old as the slab's first after the snapshot. We had taken that for too narrow to meet, but the first form of the simulator's story, in which a resumption takes no time, read old values in 3 of 300 seeds.
+  That form is kept as a test that is expected to fail. A digest of the writes would close the race, but needs a version for each copy and a list of recent digests beside it.
+- A copy that comes back from before its move takes up room until its slab is released or the job ends.
+- Only the job knows the version. While it is suspended, `farside status` and the caretakers count an old copy as one of two. If the other is lost then, the job ends with 69 when it needs that slab, and reads nothing old.

@@ -84,7 +84,9 @@ fn a_child_reads_them_as_they_were(cache: &'static Cache) {
         let (StoredLine { slab, offset, holes, .. }, mut byte) = (SNAPSHOT.lock().unwrap()[&line].clone(), [0]);
         let mut reader =
             Reader::connect(slab.copies[0], &support::secret(), JobId(1), Duration::from_secs(60)).unwrap();
-        reader.read(slab.id, slab.copies[0].epoch, offset + u32::try_from(OFFSET_BYTES).unwrap(), &mut byte).unwrap();
+        reader
+            .read(slab.id, slab.copies[0].epoch, slab.version, offset + u32::try_from(OFFSET_BYTES).unwrap(), &mut byte)
+            .unwrap();
         assert!(byte == [1] && holes.iter().all(|hole| !hole.contains(&(line + OFFSET_BYTES))));
     }
     cache.forks.release(fork);

@@ -8,7 +8,7 @@ use farside_transport::Stream;
 use farside_wire::control::{Command, Outcome};
 use farside_wire::data::{Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::Role;
-use farside_wire::{Checksum, Class, Epoch, Holder, JobId, LenderId, Member, Secret, SlabId};
+use farside_wire::{Checksum, Class, Epoch, Holder, JobId, LenderId, Member, Secret, SlabId, Version};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::caretaker::{RepairRequest, Stock};
@@ -34,11 +34,19 @@ impl Reader {
         self.received_bytes
     }
 
-    /// Fails with `NotFound` unless the lender has a complete copy that is good in this epoch.
-    pub fn read(&mut self, slab: SlabId, epoch: Epoch, offset: u32, into: &mut [u8]) -> io::Result<()> {
+    /// Fails with `NotFound` unless the lender has a complete copy that is good in this epoch, and not behind `version`.
+    pub fn read(
+        &mut self,
+        slab: SlabId,
+        epoch: Epoch,
+        version: Version,
+        offset: u32,
+        into: &mut [u8],
+    ) -> io::Result<()> {
         let shape = Shape::range(false, offset, into.len().try_into().map_err(io::Error::other)?);
         self.received_bytes = 0;
-        self.stream.write_all(Header::new(&Request { slab, epoch, tag: 0, class: Class::Demand, shape }).as_bytes())?;
+        let request = Request { slab, epoch, version, tag: 0, class: Class::Demand, shape };
+        self.stream.write_all(Header::new(&request).as_bytes())?;
         self.stream.flush()?;
         let mut trailer = Trailer::new_zeroed();
         while self.received_bytes < into.len() {

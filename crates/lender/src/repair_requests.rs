@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use farside_wire::control::{Pull, Room};
-use farside_wire::{Epoch, JobId, LenderId, SlabId};
+use farside_wire::{Epoch, JobId, LenderId, SlabId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::slack::Promise;
@@ -81,6 +81,8 @@ pub struct Held {
     pub arrived_bytes: u64,
     /// The copy's epoch.
     pub epoch: Epoch,
+    /// Of two copies in one epoch, the one that is behind may have lost writes, or only lack some that never completed.
+    pub version: Version,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by

@@ -184,7 +184,7 @@ impl Store {
         let route = tables.routes.get(slab.index())?.as_ref()?;
         let contacts = route.copies.iter().map(|copy| tables.contacts[copy.index()]);
         let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
-        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, copies })
+        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.version.get(), copies })
     }
 
     /// Whether no lender that holds the slab answered when it was last asked.

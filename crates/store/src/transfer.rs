@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::ptr::{slice_from_raw_parts, slice_from_raw_parts_mut};
 
 use farside_wire::data::{self, HEADER_BYTES, Header, MAX_PARTS, Pattern, Shape};
-use farside_wire::{Checksum, Class, Epoch, Fields, MAX_PAYLOAD_BYTES, SlabId};
+use farside_wire::{Checksum, Class, Epoch, Fields, MAX_PAYLOAD_BYTES, SlabId, Version};
 use zerocopy::IntoBytes;
 
 use crate::packer::Packer;
@@ -226,15 +226,15 @@ impl Payload for Transfer {
         self.shape.count * self.shape.width
     }
 
-    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32) {
-        let request = data::Request { slab, epoch, tag, class: self.class, shape: self.shape };
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, version: Version, tag: u32) {
+        let request = data::Request { slab, epoch, version, tag, class: self.class, shape: self.shape };
         self.header = Header::new(&request);
         (self.is_packed_write, self.undecided) = (false, self.shape.is_write.then_some(request));
         (self.checksum, self.summed_bytes) = (Checksum::default(), 0);
     }
 
     fn bundle(parts: &[Part<Elements>], tag: u32) -> Self {
-        let Part { mut id, mut epoch, gather: first } = parts[0];
+        let Part { mut id, mut epoch, version, gather: first } = parts[0];
         let (width, offsets) = (first.width, slice_from_raw_parts(first.offsets, first.count as usize));
         // SAFETY: as the maker of the elements promised.
         let mut transfer =
@@ -242,6 +242,7 @@ impl Payload for Transfer {
         if parts.len() > 1 {
             let listed = |part: &Part<Elements>| data::Part {
                 slab: part.id.0.into(),
+                version: part.version.0.into(),
                 epoch: part.epoch.0.into(),
                 count: part.gather.count.into(),
             };
@@ -251,7 +252,7 @@ impl Payload for Transfer {
             transfer.bundle = Some(Bundle { parts: parts.iter().map(listed).collect(), elements });
             (transfer.into, transfer.parts, id, epoch) = (NOTHING, [NOTHING.cast_const(); 3], SlabId(0), Epoch(0));
         }
-        transfer.stamp(id, epoch, tag);
+        transfer.stamp(id, epoch, version, tag);
         transfer
     }
 }

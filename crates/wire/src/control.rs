@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Checksum, Epoch, FrameError, JobId, LenderId, Member, SlabId};
+use crate::{Checksum, Epoch, FrameError, JobId, LenderId, Member, SlabId, Version};
 
 /// The limit on an encoded [`Command`].
 pub const MAX_MESSAGE_BYTES: usize = PADDING_BYTES + 256;
@@ -132,6 +132,17 @@ pub enum Command {
         epoch: Epoch,
         /// A copy in an earlier epoch than this may have missed writes, and counts as missing.
         floor: Epoch,
+        /// One that is behind this has lost writes, and is dropped.
+        version: Version,
+    },
+    /// Checks a copy as a fence does, and leaves a good one as it is. The answer is [`Outcome::Pong`] or [`Outcome::Missing`].
+    Verify {
+        /// The slab.
+        slab: SlabId,
+        /// As for a fence.
+        floor: Epoch,
+        /// Likewise.
+        version: Version,
     },
     /// A fence, after which the copy is frozen, and left to the lenders' caretakers until the next. The job reaches no lender that could
     /// take a second copy, but they may.
@@ -142,6 +153,8 @@ pub enum Command {
         epoch: Epoch,
         /// As for a fence.
         floor: Epoch,
+        /// Likewise.
+        version: Version,
     },
     /// Makes a copy from another lender's. One that is here already is taken over if it is good, and otherwise replaced.
     Pull(Pull),
@@ -358,6 +371,8 @@ pub struct Pull {
     pub epoch: Epoch,
     /// A copy in an earlier epoch than this may have missed writes, and is no source.
     pub floor: Epoch,
+    /// Nor is one that is behind this.
+    pub version: Version,
     /// The slab's size.
     pub bytes: u64,
     /// The lender to copy from.
@@ -523,7 +538,7 @@ mod tests {
 
     #[test]
     fn only_a_whole_and_undamaged_message_decodes() {
-        let command = Command::Fence { slab: SlabId(u64::MAX), epoch: Epoch(9), floor: Epoch(8) };
+        let command = Command::Fence { slab: SlabId(u64::MAX), epoch: Epoch(9), floor: Epoch(8), version: Version(7) };
         let frame = encode(&command);
         assert_eq!(decode(&frame, MAX_MESSAGE_BYTES), Ok(Some((command, frame.len()))));
         for index in 0..frame.len() {

@@ -16,14 +16,16 @@
 //! A write of no rows is a *hint*: the 2 MiB at its offset are about to be filled with records of its stride, which will be scanned by field.
 //!
 //! A *bundle* reads elements of several slabs. Its list has a [`Part`] for each slab, and then all the offsets. It is done only if every
-//! part is, and the slab and the epoch in its header mean nothing.
+//! part is, and the slab, the epoch and the version in its header mean nothing.
 
 use std::ops::Range;
 
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::{Checksum, Class, Epoch, Field, Fields, FrameError, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, SlabId};
+use crate::{
+    Checksum, Class, Epoch, Field, Fields, FrameError, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, SlabId, Version,
+};
 
 /// The length of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -51,6 +53,8 @@ pub enum Pattern {
 pub struct Part {
     /// As in a [`Request`].
     pub slab: U64,
+    /// Likewise.
+    pub version: U64,
     /// Likewise.
     pub epoch: U32,
     /// How many of the offsets are in this slab. They follow those of the part before.
@@ -176,6 +180,8 @@ pub struct Request {
     pub slab: SlabId,
     /// The slab's epoch, as the job knows it.
     pub epoch: Epoch,
+    /// The writes that had completed when it was sent. A copy that is behind refuses it.
+    pub version: Version,
     /// Comes back in the reply.
     pub tag: u32,
     /// How urgent the caller says that it is. The lender measures by this, and schedules by the connection's class.
@@ -189,6 +195,7 @@ pub struct Request {
 #[repr(C)]
 pub struct Header {
     slab: u64,
+    version: u64,
     epoch: u32,
     tag: u32,
     offset: u32,
@@ -212,6 +219,7 @@ impl Header {
         let Shape { pattern, is_write, is_masked, is_packed, fields, offset, stride, count, width } = request.shape;
         let mut header = Self {
             slab: request.slab.0,
+            version: request.version.0,
             epoch: request.epoch.0,
             tag: request.tag,
             offset,
@@ -245,7 +253,8 @@ impl Header {
         let [is_write, is_masked, is_packed] = [WRITE, MASKED, PACKED].map(|flag| self.flags & flag != 0);
         let shape = Shape { pattern, is_write, is_masked, is_packed, fields, offset, stride, count, width };
         shape.check()?;
-        Ok(Request { slab: SlabId(self.slab), epoch: Epoch(self.epoch), tag: self.tag, class, shape })
+        let (slab, epoch, version) = (SlabId(self.slab), Epoch(self.epoch), Version(self.version));
+        Ok(Request { slab, epoch, version, tag: self.tag, class, shape })
     }
 
     /// The request's tag.
@@ -300,16 +309,17 @@ impl<'a> Body<'a> {
         Ok(body)
     }
 
-    /// The slabs in which a request has some of `items`, each with its epoch and those items.
+    /// The slabs in which a request has some of `items`, each with its epoch, its version and those items.
     pub fn slabs(
         &self,
         request: &Request,
         items: Range<usize>,
-    ) -> impl Iterator<Item = (SlabId, Epoch, Range<usize>)> + use<'a> {
-        let only = self.parts.is_empty().then(|| (request.slab, request.epoch, items.clone()));
+    ) -> impl Iterator<Item = (SlabId, Epoch, Version, Range<usize>)> + use<'a> {
+        let only = self.parts.is_empty().then(|| (request.slab, request.epoch, request.version, items.clone()));
         let parts = self.parts.iter().scan(0, move |end, part| {
             let start = std::mem::replace(end, *end + part.count.get() as usize);
-            Some((SlabId(part.slab.get()), Epoch(part.epoch.get()), start.max(items.start)..items.end.min(*end)))
+            let own = start.max(items.start)..items.end.min(*end);
+            Some((SlabId(part.slab.get()), Epoch(part.epoch.get()), Version(part.version.get()), own))
         });
         parts.filter(|(.., items)| !items.is_empty()).chain(only)
     }
@@ -336,7 +346,7 @@ pub enum Status {
     Done,
     /// The lender has no complete copy of that slab for this job.
     UnknownSlab,
-    /// The copy is in another epoch.
+    /// The copy is in another epoch, or behind the request's version.
     WrongEpoch,
     /// It reaches past the slab's end.
     OutOfRange,
@@ -395,7 +405,7 @@ mod tests {
     use super::*;
 
     fn request(shape: Shape) -> Request {
-        Request { slab: SlabId(5), epoch: Epoch(2), tag: 77, class: Class::Prefetch, shape }
+        Request { slab: SlabId(5), epoch: Epoch(2), version: Version(3), tag: 77, class: Class::Prefetch, shape }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LenderId, SlabId};
+use crate::{Epoch, LenderId, SlabId, Version};
 
 /// Where a slab was at some moment. It stays good for the bytes that are not written after that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Whereabouts {
     pub bytes: u64,
     /// Any complete copy of this epoch or a later one holds every write that had completed, whoever has made the copy.
     pub floor: Epoch,
+    /// Unless it is behind this.
+    pub version: Version,
     /// Some such copies.
     pub copies: Vec<Holder>,
 }

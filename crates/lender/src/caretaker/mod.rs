@@ -22,6 +22,8 @@
 //! 4. **An older copy is refreshed where it lies,** if no lender has room for a clone. It stays complete in its own epoch until that is done.
 //! 5. **A slab that any lender knows to be released is dropped,** and not repaired. Its id is never used again.
 //!    So is a whole heap that any lender knows to have ended.
+//! 6. **A clone has its source's [version](farside_wire::Version),** so the job knows one that comes from a lender whose memory has gone back.
+//!    Among the copies of one epoch, caretakers keep and clone those with the latest version.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -250,7 +252,7 @@ fn released<'a>(stocks: impl Iterator<Item = &'a Stock>) -> RangeSet<u64> {
 #[cfg(test)]
 mod tests {
     use farside_wire::control::Room;
-    use farside_wire::{Epoch, SLAB_UNIT_BYTES};
+    use farside_wire::{Epoch, SLAB_UNIT_BYTES, Version};
 
     use super::*;
 
@@ -270,6 +272,7 @@ mod tests {
                     slab: SlabId(0),
                     bytes: SLAB_UNIT_BYTES,
                     epoch: Epoch(0),
+                    version: Version(0),
                     condition,
                     is_doomed: false,
                 }],

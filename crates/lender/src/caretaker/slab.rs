@@ -148,7 +148,9 @@ impl<'a> Planner<'a> {
         }
         let newest = seen.newest().filter(|(_, copy)| copy.condition.is_complete());
         // A lender that is waiting to leave leads, for it does not rest.
-        let leader = newest.clone().min_by_key(|&(site, copy)| (copy.condition != Condition::Marked, self.id(site)));
+        let leader = newest
+            .clone()
+            .min_by_key(|&(site, copy)| (copy.condition != Condition::Marked, Reverse(copy.version), self.id(site)));
         // A job that one lender has given up for dead must not spread to others, or its memory would never come free.
         let is_forfeit = self.sites.iter().any(|site| site.stock.was_reclaimed);
         let led =
@@ -283,14 +285,16 @@ impl<'a> Planner<'a> {
     }
 
     /// False if the leader's copy has to be frozen first, so that the clone waits for the next round.
-    fn order_clone(&mut self, Held { slab, bytes, epoch, condition, .. }: Held, target: usize, claim: Claim) -> bool {
+    fn order_clone(&mut self, own: Held, target: usize, claim: Claim) -> bool {
+        let Held { slab, bytes, epoch, version, condition, .. } = own;
         if condition == Condition::Open {
             self.hurry(self.own, Task::Freeze(slab, epoch));
             return false;
         }
         let Member { id: source, address, .. } = *self.site().member;
         let (floor, patience, longest_silence, is_carried) = (epoch, PATIENCE, PATIENCE * SILENCE_FACTOR, false);
-        let pull = Pull { slab, epoch, floor, bytes, source, address, claim, patience, longest_silence, is_carried };
+        let pull =
+            Pull { slab, epoch, floor, version, bytes, source, address, claim, patience, longest_silence, is_carried };
         self.hurry(target, Task::Clone(pull));
         self.tried.insert((self.job, slab, self.id(target)));
         let room = &mut self.sites[target].room;
@@ -420,7 +424,7 @@ impl<'a> Planner<'a> {
         let worth = |&(site, copy): &Holder| {
             (Reverse(copy.epoch), self.sites[site].is_leaving(), !self.sites[site].stock.is_heard)
         };
-        copies.sort_by_key(|holder| (worth(holder), self.id(holder.0)));
+        copies.sort_by_key(|holder| (worth(holder), Reverse(holder.1.version), self.id(holder.0)));
         let mut hosts = BTreeSet::new();
         copies.retain(|&(site, _)| hosts.insert(self.host(site)));
         // Among those that are as good as the second, one in another rack is better.

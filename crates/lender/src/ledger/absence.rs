@@ -164,7 +164,15 @@ impl<M> Ledger<M> {
         let held = |(&slab, copy): (_, &Arc<Replica<M>>)| {
             let (condition, is_doomed) = (copy.condition(), copy.is_doomed());
             let arrived_bytes = copy.arrived_bytes.load(Ordering::Relaxed);
-            Held { slab, bytes: copy.bytes, arrived_bytes, epoch: copy.epoch(), condition, is_doomed }
+            Held {
+                slab,
+                bytes: copy.bytes,
+                arrived_bytes,
+                epoch: copy.epoch(),
+                version: copy.version.get(),
+                condition,
+                is_doomed,
+            }
         };
         Stock {
             is_heard: account.is_some_and(|account| !account.is_silent()),

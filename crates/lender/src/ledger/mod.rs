@@ -21,7 +21,7 @@ use std::time::Duration;
 use absence::Absence;
 use farside_wire::control::{Answer, Books, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
 use farside_wire::data::Status;
-use farside_wire::{Epoch, JobId, LenderId, Member, SlabId, is_slab_size};
+use farside_wire::{Epoch, JobId, LenderId, Member, SharedVersion, SlabId, Version, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +34,8 @@ pub struct Replica<M> {
     memory: M,
     bytes: u64,
     first_epoch: Epoch,
+    /// Counts the writes that it has admitted, on top of those that its source had.
+    version: SharedVersion,
     // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
     epoch: AtomicU32,
     is_complete: AtomicBool,
@@ -76,7 +78,12 @@ impl<M> Replica<M> {
         self.is_complete.load(Ordering::Acquire)
     }
 
-    /// Whether it has all that was written up to the epoch `floor`.
+    /// Whether it lacks a write that had completed at `version`.
+    fn is_behind(&self, version: Version) -> bool {
+        self.version.get() < version
+    }
+
+    /// Whether it has all that was written up to the epoch `floor`, unless the lender's memory has gone back.
     fn is_good(&self, floor: Epoch) -> bool {
         self.is_complete() && self.epoch() >= floor
     }
@@ -444,9 +451,13 @@ impl<M> Ledger<M> {
                     None => Outcome::Refused(slab),
                 }
             }
-            Command::Fence { slab, epoch, floor } | Command::Entrust { slab, epoch, floor } => {
-                match self.copy(job, slab) {
-                    Ok(copy) if copy.is_good(floor) => {
+            Command::Verify { slab, floor, version } => match self.verify(job, slab, floor, version) {
+                Some(_) => return Step::Answer(self.answer(job, Outcome::Pong)),
+                None => Outcome::Missing(slab, floor),
+            },
+            Command::Fence { slab, epoch, floor, version } | Command::Entrust { slab, epoch, floor, version } => {
+                match self.verify(job, slab, floor, version) {
+                    Some(copy) => {
                         if copy.epoch.fetch_max(epoch.0, Ordering::Relaxed) < epoch.0 {
                             copy.thaw();
                         }
@@ -458,12 +469,13 @@ impl<M> Ledger<M> {
                         }
                         Outcome::Fenced(slab, epoch)
                     }
-                    _ => Outcome::Missing(slab, epoch),
+                    None => Outcome::Missing(slab, epoch),
                 }
             }
             Command::Pull(pull) => return self.begin_pull(job, pull, allocate),
             Command::Fetch(place, floor) => {
-                let copy = self.admit_pull(job, place.slab, floor).ok();
+                // This session's fence has checked the version.
+                let copy = self.admit_pull(job, place.slab, floor, Version::default()).ok();
                 let copy = copy.filter(|copy| place.is_within(copy.bytes));
                 return copy.map_or(Step::Close, |copy| Step::Fetch(place, copy));
             }
@@ -512,20 +524,43 @@ impl<M> Ledger<M> {
         Step::Answer(self.answer(job, outcome))
     }
 
+    /// The copy, if it has every write that the job has completed. One that has lost some is dropped, lest a caretaker count on it.
+    fn verify(&mut self, job: JobId, slab: SlabId, floor: Epoch, version: Version) -> Option<Arc<Replica<M>>> {
+        let copy = self.copy(job, slab).ok().filter(|copy| copy.is_good(floor))?;
+        if !copy.is_behind(version) {
+            return Some(Arc::clone(copy));
+        }
+        tracing::warn!(%job, bytes = copy.bytes, "dropped a copy that has lost writes: was this machine resumed from a snapshot?");
+        self.discard(job, slab);
+        None
+    }
+
     /// The copy to read from. A read may be ahead of its copy's epoch: the job reads on while a fence is under way.
     /// It may also be behind, if it was meant for this very copy: a fence takes nothing away from that.
     /// A frozen copy may have come here since the read was sent, and so vouches for no later epoch than its own.
-    pub fn admit_read(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<Arc<Replica<M>>, Status> {
+    pub fn admit_read(
+        &self,
+        job: JobId,
+        slab: SlabId,
+        epoch: Epoch,
+        version: Version,
+    ) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.copy(job, slab)?;
         if !copy.is_complete() {
             return Err(Status::UnknownSlab);
         }
         let is_admitted = epoch >= copy.first_epoch && (epoch <= copy.epoch() || !copy.is_frozen());
-        if is_admitted { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
+        if is_admitted && !copy.is_behind(version) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
     }
 
     /// The right to write, for a request that has wholly arrived. The copy need not be complete.
-    pub fn admit_write(&self, job: JobId, slab: SlabId, epoch: Epoch) -> Result<WritePermit<M>, Status> {
+    pub fn admit_write(
+        &self,
+        job: JobId,
+        slab: SlabId,
+        epoch: Epoch,
+        version: Version,
+    ) -> Result<WritePermit<M>, Status> {
         let copy = self.copy(job, slab)?;
         if !copy.is_complete() && self.notes_bytes.load(Ordering::Relaxed) > self.max_notes_bytes {
             return Err(Status::UnknownSlab);
@@ -533,6 +568,11 @@ impl<M> Ledger<M> {
         if epoch != copy.epoch() || copy.is_frozen() {
             return Err(Status::WrongEpoch);
         }
+        // Otherwise new writes would make up its count for the lost ones.
+        if copy.is_behind(version) {
+            return Err(Status::WrongEpoch);
+        }
+        copy.version.count_write(epoch);
         copy.writers.fetch_add(1, Ordering::Relaxed);
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
@@ -685,6 +725,7 @@ impl<M> Ledger<M> {
             memory: allocate(bytes)?,
             bytes,
             first_epoch,
+            version: SharedVersion::default(),
             epoch,
             is_complete,
             is_frozen,
@@ -751,6 +792,7 @@ mod tests {
             slab,
             epoch,
             floor: Epoch(0),
+            version: Version(0),
             bytes,
             source,
             address,
@@ -856,7 +898,11 @@ mod tests {
             assert!(!starts_pull(&mut ledger, 3, None) && !starts_pull(&mut ledger, 3, Some(1)));
             assert!(starts_pull(&mut ledger, 2, Some(1)));
             assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
-            assert_eq!(ledger.admit_read(JOB, SlabId(2), Epoch(1)).err(), Some(Status::UnknownSlab), "not filled yet");
+            assert_eq!(
+                ledger.admit_read(JOB, SlabId(2), Epoch(1), Version(0)).err(),
+                Some(Status::UnknownSlab),
+                "not filled yet"
+            );
             // The promise outlives a pull that is called off.
             run(&mut ledger, Command::Free { slab: SlabId(2), floor: None });
         }
@@ -871,16 +917,16 @@ mod tests {
         let pull = copy.pull.lock().unwrap();
         ledger.finish_pull(JOB, &pull, &copy, true);
         ledger.max_notes_bytes = 1000;
-        assert!(starts_pull(&mut ledger, 3, None) && ledger.admit_write(JOB, SlabId(3), Epoch(1)).is_ok());
+        assert!(starts_pull(&mut ledger, 3, None) && ledger.admit_write(JOB, SlabId(3), Epoch(1), Version(0)).is_ok());
     }
 
     #[test]
     fn a_fence_stops_new_writes_and_waits_for_admitted_ones() {
         let mut ledger = ledger_with_slab(1);
-        let permit = ledger.admit_write(JOB, SLAB, Epoch(0)).unwrap();
-        let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) };
+        let permit = ledger.admit_write(JOB, SLAB, Epoch(0), Version(0)).unwrap();
+        let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) };
         assert_eq!(run(&mut ledger, fence.clone()), None);
-        assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0)).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0), Version(0)).err(), Some(Status::WrongEpoch));
         drop(permit);
         assert_eq!(run(&mut ledger, fence), Some(Outcome::Fenced(SLAB, Epoch(1))));
     }
@@ -888,18 +934,18 @@ mod tests {
     #[test]
     fn a_read_survives_a_fence_but_is_not_served_by_a_later_copy() {
         let mut ledger = ledger_with_slab(1);
-        run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) });
-        assert!(ledger.admit_read(JOB, SLAB, Epoch(0)).is_ok());
+        run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) });
+        assert!(ledger.admit_read(JOB, SLAB, Epoch(0), Version(0)).is_ok());
         run(&mut ledger, Command::Free { slab: SLAB, floor: None });
         let copy = ledger.create(JOB, SLAB, SLAB_UNIT_BYTES, Epoch(2), u64::MAX, |_| Some(())).unwrap();
         copy.is_complete.store(true, Ordering::Relaxed);
-        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1)).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1), Version(0)).err(), Some(Status::WrongEpoch));
     }
 
     #[test]
     fn old_sessions_other_jobs_and_reclaimed_jobs_get_nothing() {
         let mut ledger = ledger_with_slab(1);
-        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0)).err(), Some(Status::UnknownSlab));
+        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0), Version(0)).err(), Some(Status::UnknownSlab));
         assert!(ledger.open_session(JOB, 2));
         assert_eq!(run(&mut ledger, Command::Free { slab: SLAB, floor: None }), None);
         assert_eq!(ledger.reclaim(JOB), SLAB_UNIT_BYTES);

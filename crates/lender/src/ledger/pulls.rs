@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use farside_wire::control::{Answer, Outcome, Place, Pull};
 use farside_wire::data::Status;
-use farside_wire::{Epoch, JobId, SlabId};
+use farside_wire::{Epoch, JobId, SlabId, Version};
 
 use super::{Ledger, Replica, Step};
 use crate::fill::Fill;
@@ -47,7 +47,7 @@ impl<M> Ledger<M> {
                 return answer(self, Outcome::NotPulled);
             } else if old.writers.load(Ordering::Acquire) > 0 {
                 return Step::Retry;
-            } else if old.is_good(floor) {
+            } else if old.is_good(floor) && !old.is_behind(pull.version) {
                 old.epoch.store(epoch.0, Ordering::Relaxed);
                 old.thaw();
                 return answer(self, Outcome::Pulled);
@@ -58,7 +58,8 @@ impl<M> Ledger<M> {
         if pull.bytes > self.room_for_copy(job, slab, pull.claim) {
             return answer(self, Outcome::NoRoomToPull);
         }
-        match self.create_for(job, pull, allocate) {
+        // The source has been fenced, and so has every write of earlier epochs that can still complete.
+        match self.create_for(job, pull, allocate).inspect(|copy| copy.version.raise_to(Version::start_of(epoch))) {
             None => answer(self, Outcome::NotPulled),
             Some(_) if pull.is_carried => answer(self, Outcome::Pulling),
             Some(copy) => Step::Pull(pull, copy),
@@ -120,6 +121,7 @@ impl<M> Ledger<M> {
             if is_filled {
                 copy.fill().finish(copy.bytes.try_into().expect("it is in memory"));
                 copy.epoch.store(pull.epoch.0, Ordering::Relaxed);
+                copy.version.raise_to(pull.version);
                 copy.is_complete.store(true, Ordering::Release);
                 outcome = Outcome::Pulled(pull.slab, pull.epoch);
                 if copy.is_frozen() {
@@ -143,10 +145,16 @@ impl<M> Ledger<M> {
         self.answer(job, Outcome::Delivered(place))
     }
 
-    /// The copy to fill another from, if it has all that was written up to the epoch `floor`.
-    pub fn admit_pull(&self, job: JobId, slab: SlabId, floor: Epoch) -> Result<Arc<Replica<M>>, Status> {
+    /// The copy to fill another from, if it has all that was written up to the epoch `floor`, and to `version`.
+    pub fn admit_pull(
+        &self,
+        job: JobId,
+        slab: SlabId,
+        floor: Epoch,
+        version: Version,
+    ) -> Result<Arc<Replica<M>>, Status> {
         let copy = self.copy(job, slab)?;
-        if copy.is_good(floor) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
+        if copy.is_good(floor) && !copy.is_behind(version) { Ok(Arc::clone(copy)) } else { Err(Status::WrongEpoch) }
     }
 }
 
@@ -164,6 +172,7 @@ mod tests {
             slab,
             epoch,
             floor: epoch,
+            version: Version(0),
             bytes: SLAB_UNIT_BYTES,
             source: LenderId(0),
             address: ([127, 0, 0, 1], 1).into(),
@@ -193,15 +202,15 @@ mod tests {
         ledger.handle_command(job, 1, Command::Reserve { slab, bytes, replaces: None }, |_| Some(()));
         let (old, epoch) = (Epoch(0), Epoch(1));
         let pull = order(slab, epoch);
-        let permit = ledger.admit_write(job, slab, old).unwrap();
+        let permit = ledger.admit_write(job, slab, old, Version(0)).unwrap();
         assert!(ledger.begin_clone(job, pull, |_| None).is_none());
         drop(permit);
         let (copy, mut landed) = (ledger.begin_clone(job, pull, |_| None).unwrap(), 0);
         copy.land(epoch, 0..8, |run| landed += run.len());
         assert_eq!((landed, copy.is_complete(), copy.epoch()), (8, true, old));
 
-        ledger.handle_command(job, 1, Command::Fence { slab, epoch, floor: old }, |_| None);
-        assert!(ledger.admit_write(job, slab, epoch).is_ok());
+        ledger.handle_command(job, 1, Command::Fence { slab, epoch, floor: old, version: Version(0) }, |_| None);
+        assert!(ledger.admit_write(job, slab, epoch, Version(0)).is_ok());
         copy.land(epoch, 8..16, |_| panic!("a piece has landed on a copy that takes writes"));
     }
 }

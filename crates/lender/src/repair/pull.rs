@@ -135,8 +135,8 @@ fn receive_pieces(
         }
         for piece in lacking.by_ref().take(PIECES_IN_FLIGHT - asked.len()) {
             let shape = Shape { is_packed: true, ..Shape::range(false, piece * PIECE_BYTES, PIECE_BYTES) };
-            let (slab, epoch) = (order.slab, order.floor);
-            let request = Request { slab, epoch, tag: piece, class: Class::WriteBack, shape };
+            let (slab, epoch, version) = (order.slab, order.floor, order.version);
+            let request = Request { slab, epoch, version, tag: piece, class: Class::WriteBack, shape };
             stream.write_all(Header::new(&request).as_bytes())?;
             asked.push_back(piece);
         }

@@ -321,12 +321,12 @@ impl Task {
     }
 
     fn begin(&mut self, job: JobId, body: &Body<'_>, arrived_at: Instant, turn: &mut Turn<'_>) {
-        let Request { slab, epoch, class, shape, .. } = self.request;
+        let Request { slab, epoch, version, class, shape, .. } = self.request;
         (self.has_begun, self.checksum, self.unpacked) = (true, Checksum::default(), Unpacked::default());
         let delay = turn.started_at.saturating_duration_since(arrived_at);
         turn.credits.handle_delay(class, delay);
         if shape.is_write {
-            match turn.state.ledger.read().admit_write(job, slab, epoch) {
+            match turn.state.ledger.read().admit_write(job, slab, epoch, version) {
                 Ok(permit) if body.reach_bytes(&shape) <= permit.replica().bytes() => self.permit = Some(permit),
                 Ok(_) => self.status = Status::OutOfRange,
                 Err(status) => self.status = status,
@@ -367,11 +367,11 @@ impl Task {
         // The copy is looked up anew for each piece, so that a client that stops reading cannot pin a freed slab.
         if self.status == Status::Done {
             let (width, served_bytes) = (shape.width as usize, items.len() as u64 * u64::from(shape.width));
-            let read = body.slabs(&self.request, items.clone()).try_for_each(|(slab, epoch, own)| {
+            let read = body.slabs(&self.request, items.clone()).try_for_each(|(slab, epoch, version, own)| {
                 let copy = if queue == Queue::Pull(job) {
-                    turn.state.ledger.read().admit_pull(job, slab, epoch)?
+                    turn.state.ledger.read().admit_pull(job, slab, epoch, version)?
                 } else {
-                    turn.state.ledger.read().admit_read(job, slab, epoch)?
+                    turn.state.ledger.read().admit_read(job, slab, epoch, version)?
                 };
                 let first = (own.start - items.start) * width;
                 let data = if is_columnar { &mut *data } else { &mut data[first..][..own.len() * width] };

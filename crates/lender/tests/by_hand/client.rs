@@ -7,7 +7,7 @@ use farside_lender::{Config, Lender};
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES, Outcome};
 use farside_wire::data::{Header, Request, Shape, Status, Trailer};
 use farside_wire::handshake::{Challenge, Role, Verdict, Welcome};
-use farside_wire::{Checksum, Class, Epoch, JobId, SLAB_UNIT_BYTES, Secret, SlabId};
+use farside_wire::{Checksum, Class, Epoch, JobId, SLAB_UNIT_BYTES, Secret, SlabId, Version};
 use zerocopy::{FromBytes, IntoBytes};
 
 pub const JOB: JobId = JobId(1);
@@ -39,7 +39,8 @@ pub fn reserve(lender: &Lender, job: JobId, slab: SlabId) {
 
 /// A request to `SLAB`, with the right checksums.
 pub fn frame(shape: Shape, body: &[u8]) -> Vec<u8> {
-    let header = Header::new(&Request { slab: SLAB, epoch: Epoch(0), tag: 0, class: Class::Demand, shape });
+    let header =
+        Header::new(&Request { slab: SLAB, epoch: Epoch(0), version: Version(0), tag: 0, class: Class::Demand, shape });
     let sum = Checksum::of(body).value().to_le_bytes();
     [header.as_bytes(), body, if body.is_empty() { &[] } else { &sum }].concat()
 }

@@ -6,7 +6,7 @@ use farside_lender::Config;
 use farside_wire::control::{Command, Outcome};
 use farside_wire::data::{Pattern, Shape};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, Epoch};
+use farside_wire::{Class, Epoch, Version};
 
 use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, start};
 
@@ -66,7 +66,7 @@ fn a_fence_does_not_wait_while_a_half_applied_write_shares_the_link() {
     while reader.read(0, 1).1 != [7] {}
 
     assert_eq!(
-        control.command(Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) }),
+        control.command(Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) }),
         Outcome::Fenced(SLAB, Epoch(1))
     );
     assert_eq!(reader.read(ELEMENTS - 1, 1).1, [7]);

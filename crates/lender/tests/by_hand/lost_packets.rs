@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farside_wire::control::{Claim, Command, Outcome, Pull};
 use farside_wire::handshake::Role;
-use farside_wire::{Epoch, SLAB_UNIT_BYTES};
+use farside_wire::{Epoch, SLAB_UNIT_BYTES, Version};
 
 use crate::client::{Client, JOB, SLAB, config, start};
 
@@ -37,6 +37,7 @@ fn a_pull_succeeds_although_its_first_calls_are_lost() {
         slab: SLAB,
         epoch: Epoch(1),
         floor: Epoch(0),
+        version: Version(0),
         bytes: SLAB_UNIT_BYTES,
         source: source.id(),
         address: lossy_way(source.address(), 2),

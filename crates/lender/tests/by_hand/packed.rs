@@ -5,7 +5,7 @@ use farside_wire::control::{Command, Outcome};
 use farside_wire::data::{HEADER_BYTES, Shape, Status};
 use farside_wire::handshake::Role;
 use farside_wire::packing::{self, PAGE_BYTES};
-use farside_wire::{Checksum, Class, Epoch};
+use farside_wire::{Checksum, Class, Epoch, Version};
 use fastrand::Rng;
 
 use crate::client::{Client, JOB, SLAB, SLAB_BYTES, config, frame, start};
@@ -105,7 +105,7 @@ fn a_fence_completes_a_packed_write_that_is_half_applied() {
     });
     while reader.read(0, 1).1 != [7] {}
 
-    let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0) };
+    let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) };
     assert_eq!(control.command(fence), Outcome::Fenced(SLAB, Epoch(1)));
     assert!((1..=16).rev().all(|part| reader.read(SLAB_BYTES / 16 * part - 1, 1).1 == [7]));
 }

@@ -17,6 +17,8 @@
 //!    that seems dead too, since a firewall may be what refuses the connections.
 //! 5. **Lenders may act for a job that is silent.** They freeze, clone and drop its copies, in ways that keep all of the above: see
 //!    `caretaker` in `farside-lender`. A copy of theirs joins the route if no write was let go in a later epoch than its own.
+//! 6. **A copy that has lost writes is never used,** as after its machine was resumed from a snapshot. Each request, fence and pull names
+//!    the slab's [version](farside_wire::Version), and a copy that is behind refuses. A new session verifies all its lender's copies.
 //!
 //! Why there is always room for those copies is at the top of `coordinator/standby.rs`.
 

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{PoisonError, RwLock, RwLockReadGuard};
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::{Epoch, LenderId, Risks, SlabId};
+use farside_wire::{Epoch, LenderId, Risks, SharedVersion, SlabId};
 
 use super::outcome::Unreachable;
 
@@ -70,6 +70,8 @@ pub(crate) struct Route {
     pub epoch: Epoch,
     /// Any complete copy that is no older holds every completed write.
     pub floor: Epoch,
+    /// Counts the completed writes of all channels. It changes without a change of the view.
+    pub version: Arc<SharedVersion>,
     /// The complete ones. They are on two hosts, except while the job finds out where lenders have moved them in its absence.
     pub copies: Copies,
     /// A copy that is being filled. It gets every write, and is not read.
@@ -112,7 +114,7 @@ pub(crate) struct Tables {
     /// As of the coordinator's last review.
     pub risks: Risks,
     /// It is replaced only when it has changed.
-    pub outlook: std::sync::Arc<farside_wire::Outlook>,
+    pub outlook: Arc<farside_wire::Outlook>,
 }
 
 impl Tables {

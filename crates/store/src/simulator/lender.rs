@@ -138,6 +138,12 @@ impl Lender {
         }
     }
 
+    /// Takes up the books of an earlier time. The pulls that have begun since are forgotten.
+    pub fn go_back_to(&mut self, ledger: Ledger<Memory>) {
+        self.ledger = ledger;
+        self.pulls.clear();
+    }
+
     pub fn cells(&self, slab: SlabId) -> Option<Cells> {
         let mut copies = self.ledger.complete_copies();
         copies.find(|&(job, id, _)| (job, id) == (JOB, slab)).map(|(_, _, copy)| copy.memory().get())
@@ -281,7 +287,8 @@ impl Lender {
     fn begin(&mut self, id: u64, frame: Frame, is_late: bool, network: &mut Network) {
         self.credits.handle_delay(Class::Demand, Duration::from_micros(network.rng.u64(..8000)));
         if frame.writes.is_none() {
-            let read = |(_, slab, epoch)| Ok(self.ledger.admit_read(JOB, slab, epoch)?.memory().get());
+            let read =
+                |(_, slab, epoch, version)| Ok(self.ledger.admit_read(JOB, slab, epoch, version)?.memory().get());
             let cells: Result<Vec<_>, _> = frame.each().into_iter().map(read).collect();
             if frame.parts.is_some() {
                 network.count(if cells.is_ok() { "bundle read" } else { "bundle refused" });
@@ -289,7 +296,7 @@ impl Lender {
             self.ledger.count_served(frame.bytes.into());
             return self.reply(id, &frame, cells, network);
         }
-        match self.ledger.admit_write(JOB, frame.slab, frame.epoch) {
+        match self.ledger.admit_write(JOB, frame.slab, frame.epoch, frame.version) {
             Ok(permit) => {
                 let accepted = self.accepted.get_mut(&id).unwrap();
                 accepted.applying = Some((permit, frame));
@@ -334,7 +341,7 @@ pub fn pull(lenders: &mut [Lender], index: usize, network: &mut Network) {
             network.count("pull waited for half a minute");
         }
         if !has_failed && !is_silent {
-            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.floor) {
+            match source.ledger.admit_pull(JOB, pull.order.slab, pull.order.floor, pull.order.version) {
                 Ok(original) => pull.advance(&original.memory().get(), lenders[index].pull_time, network),
                 Err(_) => has_failed = true,
             }

@@ -122,6 +122,19 @@ fn rounds_of_gathers_read_nothing_stale() {
 }
 
 #[test]
+fn a_lender_that_is_resumed_from_a_snapshot_is_never_believed() {
+    let tally = run_each(0..150, |seed| World::new(seed).run_with_a_resumed_lender());
+    assert!(tally.contains_key("writes were lost") && tally.contains_key("crash under load"), "{tally:#?}");
+}
+
+/// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md.
+#[test]
+#[should_panic(expected = "failed, of")]
+fn a_lender_that_is_resumed_before_its_first_lost_write_has_completed_is_never_believed() {
+    run_each(0..150, |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant());
+}
+
+#[test]
 fn writes_go_on_during_slow_pulls_and_none_is_undone() {
     let tally = run_with_slow_pulls(0..300);
     assert!(tally.contains_key("pull kept a newer cell"), "{tally:#?}");
@@ -435,6 +448,7 @@ const STORIES: &[Story] = &[
     ("data: suspended while carrying", |seed| World::new(seed).run_suspended_while_carrying()),
     ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
     ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
+    ("data: resumed lender", |seed| World::new(seed).run_with_a_resumed_lender()),
     ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
     ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
     ("capacity: plain", |seed| untallied(seed, capacity::run)),

@@ -1,6 +1,6 @@
 //! What the job has written, and so what it may read. A slab is a few cells, and each write numbers those it sets.
 
-use farside_wire::{Epoch, SlabId};
+use farside_wire::{Epoch, SlabId, Version};
 use fastrand::Rng;
 
 use crate::protocol::{Part, Payload, Slab};
@@ -31,25 +31,31 @@ impl Value {
 
 pub type Cells = [Value; CELLS];
 
+/// A request's token, slab, epoch and version.
+pub type Addressed = (u64, SlabId, Epoch, Version);
+
 /// A request.
 #[derive(Clone, Copy, Debug)]
 pub struct Frame {
     pub token: u64,
     pub slab: SlabId,
     pub epoch: Epoch,
+    pub version: Version,
     pub tag: u32,
     /// Its size as far as credit goes.
     pub bytes: u32,
     /// What a write sets. A read reads all cells.
     pub writes: Option<[Option<Value>; CELLS]>,
-    /// If it is a bundle, each read's token, slab and epoch.
-    pub parts: Option<[Option<(u64, SlabId, Epoch)>; MAX_PARTS]>,
+    /// If it is a bundle, its reads.
+    pub parts: Option<[Option<Addressed>; MAX_PARTS]>,
 }
 
 impl Frame {
-    /// The token, the slab and the epoch of all that it stands for.
-    pub fn each(&self) -> Vec<(u64, SlabId, Epoch)> {
-        self.parts.map_or(vec![(self.token, self.slab, self.epoch)], |parts| parts.into_iter().flatten().collect())
+    /// All that it stands for.
+    pub fn each(&self) -> Vec<Addressed> {
+        self.parts.map_or(vec![(self.token, self.slab, self.epoch, self.version)], |parts| {
+            parts.into_iter().flatten().collect()
+        })
     }
 }
 
@@ -64,14 +70,16 @@ impl Payload for Frame {
         self.bytes
     }
 
-    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32) {
-        (self.slab, self.epoch, self.tag) = (slab, epoch, tag);
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, version: Version, tag: u32) {
+        (self.slab, self.epoch, self.version, self.tag) = (slab, epoch, version, tag);
     }
 
     fn bundle(parts: &[Part<Self>], tag: u32) -> Self {
-        let each = std::array::from_fn(|index| parts.get(index).map(|it| (it.gather.token, it.id, it.epoch)));
-        let (Part { id: slab, epoch, gather }, bytes) = (parts[0], parts.iter().map(|part| part.gather.bytes).sum());
-        Self { slab, epoch, tag, bytes, parts: (parts.len() > 1).then_some(each), ..gather }
+        let each =
+            std::array::from_fn(|index| parts.get(index).map(|it| (it.gather.token, it.id, it.epoch, it.version)));
+        let (Part { id: slab, epoch, version, gather }, bytes) =
+            (parts[0], parts.iter().map(|part| part.gather.bytes).sum());
+        Self { slab, epoch, version, tag, bytes, parts: (parts.len() > 1).then_some(each), ..gather }
     }
 }
 

@@ -16,6 +16,7 @@ use crate::protocol::Loss;
 
 pub const JOB: JobId = JobId(1);
 
+#[expect(clippy::large_enum_variant, reason = "most messages are requests")]
 pub enum ToLender {
     Hello(Role),
     Command(Command),

@@ -1,7 +1,7 @@
 //! Finds and reads the copies of a heap's slabs, whether its process runs, is stopped or has gone.
 //!
 //! That process moves the copies while it runs, and the lenders' caretakers do while it is silent. Neither says so here. When the
-//! known lenders fail, all are asked for their stock, and any complete copy is good that is no older than the slab's floor.
+//! known lenders fail, all are asked for their stock, and any complete copy is good that is no older than the slab's floor and its version.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
@@ -128,10 +128,11 @@ impl Copies {
         connections: &mut Connections,
         patience: Duration,
     ) -> bool {
+        let Some(version) = self.known.lock().slabs.get(&slab).map(|slab| slab.version) else { return false };
         let connect = || Reader::connect(holder, &self.secret, self.heap, patience);
         let reader = connections.remove(&(self.heap, holder.lender)).map_or_else(connect, Ok);
         let read = |mut reader: Reader| {
-            let result = reader.read(slab, holder.epoch, offset, into);
+            let result = reader.read(slab, holder.epoch, version, offset, into);
             *received_bytes = reader.received_bytes().max(*received_bytes);
             result.map(|()| reader)
         };
@@ -285,5 +286,5 @@ impl Copies {
 }
 
 fn is_good(copy: &Held, slab: &Whereabouts) -> bool {
-    copy.condition.is_complete() && copy.epoch >= slab.floor
+    copy.condition.is_complete() && copy.epoch >= slab.floor && copy.version >= slab.version
 }

@@ -47,6 +47,16 @@ impl Coordinator {
         }
     }
 
+    /// A lender has answered in a new session. Its memory may have gone back since the last, so no sync counts on it until it has answered this.
+    pub(super) fn verify_copies(&mut self, peer: Peer) {
+        if self.peers[peer].has_copies() {
+            for replicas in self.slabs.iter().flatten().filter(|replicas| replicas.copies.contains(&peer)) {
+                replicas.verify(peer, &mut self.peers);
+            }
+            self.syncs.forget_answers();
+        }
+    }
+
     /// Another lender has proved that it answers at this one's address. If all were restarted while the job was away, and nobody
     /// tells it of the members, that is its only way to its copies. It takes no new ones until it is listed.
     pub(super) fn handle_successor(&mut self, peer: Peer, id: LenderId) {

@@ -284,6 +284,9 @@ impl Coordinator {
             self.rearranging.start_afresh();
             self.unsettle(|replicas| replicas.copies.contains(&peer) || replicas.standbys.involves(|it| it == peer));
         }
+        if std::mem::take(&mut self.peers[peer].is_unverified) {
+            self.verify_copies(peer);
+        }
         let (slabs, peers) = (&mut self.slabs, &mut self.peers);
         if matches!(answer.outcome, Outcome::Receiving | Outcome::Delivered(_) | Outcome::Pulled(..)) {
             peers.standstill.handle_progress(peers.now);

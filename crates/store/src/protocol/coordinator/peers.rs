@@ -115,6 +115,8 @@ pub(super) struct Lender {
     /// Commands to drop a copy or a promise that it has not confirmed, oldest first.
     frees: VecDeque<Command>,
     pub has_session: bool,
+    /// It has lost a session, and has not been asked since whether its copies still have all their writes.
+    pub is_unverified: bool,
     /// Data has stalled on the way to it or from it, and it has not answered a [`Command::Probe`] since.
     owes_probe: bool,
     /// A [`Command::CatchUp`] is unanswered.
@@ -178,6 +180,7 @@ impl Lender {
             promised: BTreeMap::new(),
             frees: VecDeque::new(),
             has_session: false,
+            is_unverified: false,
             owes_probe: false,
             is_catching_up: false,
             relays: true,
@@ -728,6 +731,7 @@ impl Peers {
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
         (lender.was_let_go, lender.knows_releases, lender.told_shares, lender.is_catching_up) = Default::default();
         lender.awaited.clear();
+        lender.is_unverified = true;
         lender.strikes = lender.strikes.saturating_add(1);
         if loss == Loss::Gone || (is_displaced && !lender.is_listed && lender.copies == 0) {
             lender.health = Health::Gone;

@@ -40,6 +40,13 @@ impl Syncs {
         });
     }
 
+    /// Only answers to commands that are sent from now on count.
+    pub fn forget_answers(&mut self) {
+        for sync in &mut self.pending {
+            sync.liveness_probe = None;
+        }
+    }
+
     pub fn fail(&mut self, error: &Unreachable) {
         self.ended.extend(self.pending.drain(..).map(|sync| (sync.ticket, Err(error.clone()))));
     }

@@ -28,7 +28,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, Epoch, JobId, SlabId};
+use farside_wire::{Class, Epoch, JobId, SlabId, Version};
 use lenders::Lenders;
 #[cfg(test)]
 pub(crate) use links::FIRST_CREDIT_BYTES;
@@ -68,7 +68,7 @@ pub(crate) trait Payload: Sized {
     /// What it counts as against credit.
     fn bytes(&self) -> u32;
     /// Addresses it, before it is put on links. It is on none at the time.
-    fn stamp(&mut self, slab: SlabId, epoch: Epoch, tag: u32);
+    fn stamp(&mut self, slab: SlabId, epoch: Epoch, version: Version, tag: u32);
     /// One request, already addressed, that does what these gathers do. For a single one it is an ordinary read.
     fn bundle(parts: &[Part<Self::Gather>], tag: u32) -> Self;
 }
@@ -438,11 +438,12 @@ impl<P: Payload> Dispatcher<P> {
 
     fn try_send(&mut self, slot: usize) -> Try {
         let id = self.pending[slot].id;
-        let Some(Route { epoch, mut copies, filling, writing, .. }) =
-            self.route(Slab::of(id)).filter(|r| r.id == id).cloned()
+        let Some(&Route { epoch, ref version, ref copies, filling, writing, .. }) =
+            self.route(Slab::of(id)).filter(|r| r.id == id)
         else {
             return Try::Released;
         };
+        let (version, mut copies) = (version.get(), copies.clone());
         let request = &mut self.pending[slot];
         let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
@@ -477,7 +478,7 @@ impl<P: Payload> Dispatcher<P> {
             links.push(LinkId::direct(request.class, peer));
         }
         self.tag = self.tag.wrapping_add(1);
-        request.payload.stamp(id, epoch, self.tag);
+        request.payload.stamp(id, epoch, version, self.tag);
         (request.epoch, request.links, request.has_failed) = (epoch, links.len(), false);
         for link in links {
             self.lenders.push(link, slot, request.payload.bytes().into());
@@ -530,6 +531,9 @@ impl<P: Payload> Dispatcher<P> {
             request.next_try_at = self.now + Duration::from_millis(backoff_log_ms.map_or(0, |log| 1 << log));
             if request.parts.is_empty() { self.park(slot) } else { self.unbundle(slot) }
         } else if request.links == 0 {
+            if request.payload.is_write() {
+                self.notices.extend(self.routes.count_completed_write(request.id, request.epoch));
+            }
             self.complete(slot, Ok(()));
         }
     }
@@ -643,7 +647,7 @@ mod tests {
             self.0
         }
 
-        fn stamp(&mut self, _: SlabId, _: Epoch, _: u32) {}
+        fn stamp(&mut self, _: SlabId, _: Epoch, _: Version, _: u32) {}
 
         fn bundle(_: &[Part<()>], _: u32) -> Self {
             unreachable!("writes are never bundled")
@@ -670,6 +674,7 @@ mod tests {
                 bytes: 0,
                 epoch: Epoch(epoch),
                 floor: Epoch(0),
+                version: Arc::default(),
                 copies,
                 filling: None,
                 writing,

@@ -5,17 +5,18 @@
 //! timeouts and blame only ever deal with one slab.
 
 use farside_wire::data::MAX_PARTS;
-use farside_wire::{Class, Epoch, MAX_ELEMENTS, SlabId};
+use farside_wire::{Class, Epoch, MAX_ELEMENTS, SlabId, Version};
 
 use super::{Dispatcher, LinkId, Payload, Pending};
 use crate::protocol::outcome::{Completion, Unreachable};
-use crate::protocol::view::Slab;
+use crate::protocol::view::{Route, Slab};
 
 /// A gather, with the route by which its lender was chosen.
 #[derive(Clone, Copy)]
 pub(crate) struct Part<G> {
     pub id: SlabId,
     pub epoch: Epoch,
+    pub version: Version,
     pub gather: G,
 }
 
@@ -37,11 +38,9 @@ impl<P: Payload> Dispatcher<P> {
         self.rounds.insert(token, Round { requests: 1, result: Ok(()) });
         let (mut bundles, mut last_slab) = (Vec::<Bundle<P::Gather>>::new(), None);
         for (slab, bytes, gather) in gathers {
-            let Some((id, epoch, copies)) = self.route(slab).map(|it| (it.id, it.epoch, it.copies.clone())) else {
-                continue;
-            };
+            let Some(&Route { id, epoch, ref version, ref copies, .. }) = self.route(slab) else { continue };
+            let (part, copies) = (Part { id, epoch, version: version.get(), gather }, copies.clone());
             self.count_traffic(id, false, bytes);
-            let part = Part { id, epoch, gather };
             // A slab comes in several pieces so that its copies can share them.
             let is_first_piece = last_slab.replace(slab) != Some(slab);
             let asked = self.lenders.already_asked(&copies, self.now).filter(|_| self.balances && is_first_piece);

@@ -1,6 +1,6 @@
 //! A channel's copy of the routes that it uses, and its count of their traffic.
 
-use farside_wire::SlabId;
+use farside_wire::{Epoch, SlabId};
 
 use super::lenders::SEND_COST_BYTES;
 use crate::protocol::view::{Notice, Route, Slab, View};
@@ -35,6 +35,12 @@ impl Routes {
             (known.generation, known.route) = (generation, view.read().routes.get(slab.index()).cloned().flatten());
         }
         known.route.as_ref()
+    }
+
+    /// Raises the slab's version, unless it has been released. That must come before anybody hears of the completion.
+    pub fn count_completed_write(&self, id: SlabId, epoch: Epoch) -> Option<Notice> {
+        let route = self.known[Slab::of(id).index()].route.as_ref().filter(|route| route.id == id)?;
+        route.version.count_write(epoch).needs_new_epoch().then_some(Notice::Fence(id, epoch))
     }
 
     /// Counts traffic to a slab whose route is known.

@@ -92,7 +92,7 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use farside_wire::{Epoch, JobId, LenderId, Secret};
+    use farside_wire::{Epoch, JobId, LenderId, Secret, Version};
 
     use super::super::{Config, Contact, Part, Reply, Route, Status, View, Writing};
     use super::*;
@@ -110,7 +110,7 @@ mod tests {
             2048
         }
 
-        fn stamp(&mut self, _: SlabId, _: Epoch, _: u32) {}
+        fn stamp(&mut self, _: SlabId, _: Epoch, _: Version, _: u32) {}
 
         fn bundle(_: &[Part<()>], _: u32) -> Self {
             Self
@@ -125,7 +125,17 @@ mod tests {
         let contact =
             Contact { id, address, is_up: true, is_copying: false, relays: false, sheds: false, slowest_request };
         let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
-        let route = Route { id, bytes: 0, epoch, floor: epoch, copies, filling: None, writing, lacks_room: false };
+        let route = Route {
+            id,
+            bytes: 0,
+            epoch,
+            floor: epoch,
+            version: Arc::default(),
+            copies,
+            filling: None,
+            writing,
+            lacks_room: false,
+        };
         view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
         let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
         dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);

@@ -459,7 +459,7 @@ impl World {
     }
 
     /// The job has an agent, and works for a while without any fault.
-    fn fill(&mut self) {
+    pub(super) fn fill(&mut self) {
         self.absence = Some(Absence { rounds: Vec::new(), has_agent: true, awaits_repair: false });
         (self.is_reckless, self.may_crash) = (false, false);
         while self.network.now < FILLING_TIME {
@@ -468,7 +468,7 @@ impl World {
         }
     }
 
-    fn work_for(&mut self, time: Duration) {
+    pub(super) fn work_for(&mut self, time: Duration) {
         let until = self.network.now + time;
         while self.network.now < until {
             self.step(true);
@@ -536,7 +536,7 @@ impl World {
         until
     }
 
-    fn suspend(&mut self, until: Duration) {
+    pub(super) fn suspend(&mut self, until: Duration) {
         self.control.thread.away_until = until;
         self.channels.iter_mut().for_each(|channel| channel.thread.away_until = until);
     }
@@ -617,7 +617,7 @@ impl World {
         if self.absence().awaits_repair && self.seems_repaired() {
             self.absence().awaits_repair = false;
         }
-        let hosts = if self.absence().awaits_repair { 1 } else { 2 };
+        let hosts = if self.absence().awaits_repair || self.has_stale_copies { 1 } else { 2 };
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
             self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
         }
@@ -650,7 +650,7 @@ impl World {
     }
 
     /// For each slab, the living lenders that have its newest complete copies.
-    fn newest_copies(&self) -> BTreeMap<SlabId, Vec<usize>> {
+    pub(super) fn newest_copies(&self) -> BTreeMap<SlabId, Vec<usize>> {
         let mut newest = BTreeMap::<SlabId, (Epoch, Vec<usize>)>::new();
         for index in self.living() {
             let copies = self.lenders[index].ledger.copies();

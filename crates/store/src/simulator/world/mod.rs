@@ -4,13 +4,14 @@ mod absence;
 mod repairs;
 mod rounds;
 mod slowness;
+mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use farside_wire::control::Command;
-use farside_wire::{Class, Epoch, JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId};
+use farside_wire::{Class, Epoch, JobId, LenderId, Member, SLAB_UNIT_BYTES, Secret, SlabId, Version};
 
 use super::Tally;
 use super::job::{Channel, Control};
@@ -63,6 +64,8 @@ pub struct World {
     /// Lenders crash whenever they like, so data may be lost. Requests may then fail, but never lie.
     is_reckless: bool,
     may_crash: bool,
+    /// A lender's memory has gone back. That counts as a loss, of which the job hears only when it next asks.
+    has_stale_copies: bool,
     /// There are many lenders, and nearly all requests read one slab.
     is_skewed: bool,
     /// One step in this many brings a fault.
@@ -103,6 +106,7 @@ impl World {
             sync: None,
             is_reckless,
             may_crash: true,
+            has_stale_copies: false,
             is_skewed,
             absence: None,
             rounds: None,
@@ -396,7 +400,8 @@ impl World {
         }
         self.last_token += 1;
         let (token, bytes) = (self.last_token, rng.choice([8, 100 << 10, 2 << 20]).unwrap());
-        let frame = Frame { token, slab: SlabId(0), epoch: Epoch(0), tag: 0, bytes, writes, parts: None };
+        let frame =
+            Frame { token, slab: SlabId(0), epoch: Epoch(0), version: Version(0), tag: 0, bytes, writes, parts: None };
         self.submitted.insert(token, Submitted { model: index, frame, floor: model.completed });
         self.channels[channel].dispatcher.handle_request(model.slab, rng.choice(Class::ALL).unwrap(), token, frame);
     }
@@ -490,7 +495,9 @@ impl World {
             let rivals = lender.ledger.complete_copies().filter(|&(job, ..)| job == RIVAL);
             lender.ledger.used_bytes() - rivals.map(|(_, _, copy)| copy.bytes()).sum::<u64>()
         });
-        (copies.sum::<u64>() != owned_bytes).then_some("a lender holds a copy that nobody owns")
+        // One that has come back from before its move stays until its slab is released.
+        (copies.sum::<u64>() != owned_bytes && !self.has_stale_copies)
+            .then_some("a lender holds a copy that nobody owns")
     }
 
     fn add_lender(&mut self, machine: Option<usize>, least_units: u64) {

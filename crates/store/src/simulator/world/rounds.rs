@@ -1,6 +1,6 @@
 //! The story in which reads come in rounds: each of several slabs, and bundled by lender.
 
-use farside_wire::{Epoch, SlabId};
+use farside_wire::{Epoch, SlabId, Version};
 
 use super::{Frame, Submitted, World};
 use crate::protocol::Completion;
@@ -22,7 +22,16 @@ impl World {
         for model in others.into_iter().chain([first_model]) {
             self.last_token += 1;
             let (token, bytes) = (self.last_token, rng.choice([8, 100 << 10]).unwrap());
-            let frame = Frame { token, slab: SlabId(0), epoch: Epoch(0), tag: 0, bytes, writes: None, parts: None };
+            let frame = Frame {
+                token,
+                slab: SlabId(0),
+                epoch: Epoch(0),
+                version: Version(0),
+                tag: 0,
+                bytes,
+                writes: None,
+                parts: None,
+            };
             self.submitted.insert(token, Submitted { model, frame, floor: self.models[model].completed });
             gathers.push((self.models[model].slab, bytes, frame));
         }

@@ -55,6 +55,7 @@ impl Replicas {
                 slab: self.id,
                 epoch,
                 floor: self.floor,
+                version: self.version.get(),
                 bytes: self.bytes,
                 source: peers[peer].member.id,
                 address: peers[peer].member.address,
@@ -159,12 +160,22 @@ impl Replicas {
         if epoch < self.epoch {
             self.entrusted.retain(|it| *it != peer);
             self.fence(peer, peers);
+        } else {
+            self.verify(peer, peers);
         }
+    }
+
+    /// Has the lender say so if its copy lacks a completed write.
+    pub fn verify(&self, peer: Peer, peers: &mut Peers) {
+        peers.send(peer, Command::Verify { slab: self.id, floor: self.floor, version: self.version.get() });
     }
 
     pub(super) fn entrust(&mut self, copies: Copies, peers: &mut Peers) {
         for &peer in copies.iter().filter(|peer| !self.entrusted.contains(peer)) {
-            peers.send(peer, Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor });
+            peers.send(
+                peer,
+                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
+            );
         }
         (self.entrusted, self.needs_fence) = (copies, true);
     }
@@ -176,7 +187,10 @@ impl Replicas {
     }
 
     fn fence(&self, peer: Peer, peers: &mut Peers) {
-        peers.send(peer, Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor });
+        peers.send(
+            peer,
+            Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
+        );
     }
 
     /// The one that is being made, if that was ordered in `epoch`.

@@ -22,11 +22,12 @@ mod change;
 mod racks;
 mod search;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use farside_wire::control::Claim;
-use farside_wire::{Epoch, Risks, SlabId};
+use farside_wire::{Epoch, Risks, SharedVersion, SlabId};
 pub(super) use racks::RackRooms;
 use racks::put_two_racks_first;
 
@@ -87,6 +88,8 @@ pub(super) struct Replicas {
     epoch: Epoch,
     /// The latest epoch in which writes were let go. Any complete copy that is no older holds them all, whoever has made it.
     floor: Epoch,
+    /// The dispatchers raise it.
+    version: Arc<SharedVersion>,
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
@@ -131,6 +134,7 @@ impl Replicas {
             bytes,
             epoch: Epoch::default(),
             floor: Epoch::default(),
+            version: Arc::default(),
             copies,
             wanted: 2,
             leaving: Copies::new(),
@@ -180,6 +184,7 @@ impl Replicas {
             bytes: self.bytes,
             epoch: self.epoch,
             floor: self.floor,
+            version: Arc::clone(&self.version),
             copies,
             filling,
             writing,
