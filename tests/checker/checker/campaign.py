@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import further, record, scenarios, tours
+from . import diagnosis, further, priority, record, scenarios, tours
 from .cluster import Layout
 from .judge import Verdict, judge
 from .stage import Stage
@@ -74,14 +74,17 @@ def stand_apart():
     """Linux shares cores between sessions, so each cluster gets one. It still ends when the checker does."""
     os.setsid()
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    priority.raise_for_main_thread()
 
 
 def play(run):
+    """Returns the verdict, and if that is bad, the circumstances."""
     run.folder.mkdir(parents=True)
     log, catalogue = record.Record(run.folder / "record.jsonl"), everything()
     lenders_lost = scenarios.lenders_lost(run.names) if scenarios.catalogue()[0].keys() >= set(run.names) else 2
     layout = run.layout or (tours.LAYOUTS | further.LAYOUTS).get(run.names[0]) or Layout.usual(lenders_lost)
     stage = Stage(run.tools / "farside", run.programs, run.folder, log, run.seed, layout, IN_THE_CLEAR.isdisjoint(run.names))
+    vitals = diagnosis.Vitals(stage.network.loop)
     try:
         stage.cluster.start()
         for index, name in enumerate(run.names, 1):
@@ -98,9 +101,11 @@ def play(run):
     except record.Broken as broken:
         log.write("broken", promise=broken.promise, message=str(broken))
     finally:
+        vitals.stop()
         stage.kill_jobs()
         stage.cluster.stop()
-    return judge(record.read(run.folder / "record.jsonl"))
+    verdict = judge(record.read(run.folder / "record.jsonl"))
+    return verdict, list(diagnosis.circumstances(run.folder, vitals)) if verdict.violations else []
 
 
 def play_all(runs, side_by_side, enough=lambda _: False):
@@ -113,11 +118,12 @@ def play_all(runs, side_by_side, enough=lambda _: False):
             if not playing:
                 return total
             finished = next(as_completed(playing))
-            run, verdict = playing.pop(finished), finished.result()
+            run, (verdict, circumstances) = playing.pop(finished), finished.result()
             total.add(verdict)
             outcome = "FAILED" if verdict.violations else "ok"
             print(f"{time.monotonic() - start:5.0f} s  seed {run.seed}: {outcome}; {total.faults.total()} faults so far")
             if verdict.violations:
-                print(*verdict.violations[:5], f"files: {run.folder}", f"again: {run.repeat_command()}", sep="\n")
+                reasons = [diagnosis.MARK + line for line in circumstances]
+                print(*verdict.violations[:5], *reasons, f"files: {run.folder}", f"again: {run.repeat_command()}", sep="\n")
             else:
                 shutil.rmtree(run.folder)

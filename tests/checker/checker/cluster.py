@@ -11,6 +11,7 @@ import threading
 import time
 from dataclasses import dataclass
 
+from .diagnosis import last_lines
 from .job import PATIENCE_SECONDS, spawn
 from .network import Network
 from .record import Broken
@@ -184,8 +185,7 @@ class Cluster:
         """`farside status`, or None while it fails."""
         for node in self.lenders:
             if node.meant_to_run and node.process.poll() is not None:
-                tail = node.log.read_text(errors="replace")[-400:]
-                raise Broken("lenders go on", f"{node.name} ended with status {node.process.returncode}: {tail}")
+                raise Broken("lenders go on", f"{node.name} ended with status {node.process.returncode}: {last_lines(node.log, 3)}")
         return self.record_status()
 
     def record_status(self):

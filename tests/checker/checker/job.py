@@ -13,7 +13,8 @@ from concurrent.futures import Future, TimeoutError
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from . import workload
+from . import priority, workload
+from .diagnosis import last_lines
 from .footprint import footprint_bytes
 from .record import Broken
 from .workload import Operation
@@ -72,7 +73,7 @@ class Job:
         with open(self.errors, "w") as errors:
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": errors}
             self.process = spawn(command, env=environment, text=True, **pipes)
-        threading.Thread(target=self.drive, daemon=True).start()
+        priority.start_thread(self.drive)
 
     def fill(self):
         """Makes the main table, and starts the load."""
@@ -115,7 +116,7 @@ class Job:
     def drive(self):
         with contextlib.suppress(EOFError, BrokenPipeError):
             self.pid = int(self.read_line()[1])
-            threading.Thread(target=self.sample_peak, daemon=True).start()
+            priority.start_thread(self.sample_peak)
             while True:
                 try:
                     operations, future = self.requests.get(block=not self.loaded, timeout=0.05)
@@ -175,7 +176,7 @@ class Job:
         return {section["kind"] for section in json.loads(self.stats.read_text())["sections"] if section["fetched_bytes"]}
 
     def last_errors(self):
-        return self.errors.read_text(errors="replace")[-600:].strip()
+        return last_lines(self.errors, 3)
 
     def signal(self, number):
         """Signals the program and `farside run` alike, as a frozen or failed machine would."""
@@ -205,15 +206,15 @@ class Job:
 
     def record_exit(self, killed, lender_addresses):
         self.ended.wait(self.shape.patience_seconds)
-        errors = self.last_errors()
+        last_words = self.errors.read_text(errors="replace")[-600:]
         stats = self.stats.read_text() if self.stats.exists() else ""
         self.record.write(
             "exit",
             job=self.name,
             status=self.process.returncode,
             killed=killed,
-            errors=errors,
-            named_lenders=[address for address in lender_addresses if address in errors],
+            errors=self.last_errors(),
+            named_lenders=[address for address in lender_addresses if address in last_words],
             peak_bytes=self.peak_bytes,
             stats=json.loads(stats) if stats else None,
         )

@@ -78,7 +78,7 @@ class Judge:
         self.scenario = "the start"
 
     def violation(self, promise, message):
-        self.verdict.violations.append(f"[{promise}] in {self.scenario}: {message}")
+        self.verdict.violations.append(f"[{promise}] in {self.scenario}: " + " | ".join(message.strip().splitlines()))
 
     def on_cluster(self, event):
         self.capacity_bytes = event["capacity_bytes"]

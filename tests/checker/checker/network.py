@@ -7,38 +7,15 @@ after it, unless the connections are reset first. While no fault concerns a dire
 import asyncio
 import collections
 import contextlib
-import os
 import socket
 import struct
-import threading
 import time
 from dataclasses import dataclass
 from typing import Callable, Optional
 
+from . import priority
+from .callers import Callers
 from .relay import Relays
-
-NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
-
-
-def peer_inode(connection):
-    """The inode of the socket at the other end of a loopback connection (sock_diag(7))."""
-    (host, port), (own_host, own_port) = connection.getpeername(), connection.getsockname()
-    ends = struct.pack("!HH16s16s", port, own_port, socket.inet_aton(host), socket.inet_aton(own_host))
-    request = struct.pack("=BBxxI", socket.AF_INET, socket.IPPROTO_TCP, 0xFFFFFFFF) + ends + struct.pack("=Iq", 0, -1)
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as netlink:
-        netlink.send(struct.pack("=IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, 1, 0, 0) + request)
-        reply = netlink.recv(4096)
-    found = struct.unpack_from("=H", reply, 4)[0] == SOCK_DIAG_BY_FAMILY
-    return struct.unpack_from("=I", reply, 16 + 68)[0] if found else None
-
-
-def holds_socket(pid, inode):
-    with contextlib.suppress(OSError):
-        for descriptor in os.listdir(f"/proc/{pid}/fd"):
-            with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{pid}/fd/{descriptor}") == f"socket:[{inode}]":
-                    return True
-    return False
 
 
 @dataclass
@@ -149,7 +126,7 @@ class Connection:
     def end_opened(self, end):
         if end.side == 0:
             client, server = self.nodes
-            self.nodes = client or self.network.caller(end.transport.get_extra_info("socket")), server
+            self.nodes = client or self.network.callers.name(end.transport.get_extra_info("socket")), server
             self.network.connections.add(self)
             self.dialling = self.network.loop.create_task(self.dial())
         elif self in self.network.connections:
@@ -187,16 +164,15 @@ class Connection:
 class Network:
     """Nodes have names: lenderN, etcdN, `operator` at etcd, and `job` for all else."""
 
-    def __init__(self, lender_pids, program_folder):
-        self.lender_pids = lender_pids
+    def __init__(self, named_pids, program_folder):
+        self.callers = Callers(named_pids, program_folder)
         self.relays = Relays(program_folder)
         self.blocks, self.taps = [], []
         self.detours = {}  # New connections that are meant for one address go to another.
         self.connections = set()
         self.listeners = {}
         self.loop = asyncio.new_event_loop()
-        self.thread = threading.Thread(target=self.loop.run_forever, daemon=True)
-        self.thread.start()
+        self.thread = priority.start_thread(self.loop.run_forever)
 
     def forward(self, front, back, server, client=None):
         """Passes connections on from front to back. Without a client's name, it finds out who is calling."""
@@ -208,12 +184,6 @@ class Network:
         self.loop.call_soon_threadsafe(self.listeners.pop(front).close)
         self.reset(lambda *ends: server in ends and not any(end.startswith("etcd") for end in ends))
         return lambda: self.forward(front, back, server)
-
-    def caller(self, connection):
-        with contextlib.suppress(OSError):
-            inode = peer_inode(connection)
-            return next((name for name, pid in self.lender_pids().items() if holds_socket(pid, inode)), "job")
-        return "job"
 
     def close(self):
         for listener in self.listeners.values():

@@ -18,7 +18,9 @@ MAX_THREADS = 1 << 20
 
 
 def build(folder: Path) -> None:
-    subprocess.run(["cc", "-O2", "-Wall", "-Wextra", "-shared", "-fPIC", Path(__file__).with_suffix(".c"), "-o", folder / LIBRARY], check=True)
+    """Builds all of the proxy's native code."""
+    sources = Path(__file__).parent.glob("*.c")
+    subprocess.run(["cc", "-O2", "-Wall", "-Wextra", "-shared", "-fPIC", *sources, "-o", folder / LIBRARY], check=True)
 
 
 class Relays:
