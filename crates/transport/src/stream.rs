@@ -56,7 +56,7 @@ impl Stream {
     /// The lender's side: says `challenge` in the clear, and everything after it under TLS.
     pub fn demand_tls(&mut self, challenge: &Challenge, secret: &Secret) -> io::Result<()> {
         tcp::send_opening(&self.socket, challenge.as_bytes())?;
-        self.tunnel = Some(Box::new(Tunnel::accept(challenge, secret)?));
+        self.tunnel = Some(Tunnel::accept(challenge, secret));
         Ok(())
     }
 

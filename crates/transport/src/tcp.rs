@@ -29,6 +29,11 @@ pub fn limit_receive_buffers(bytes: usize) {
     RECEIVE_LIMIT_BYTES.get_or_init(|| bytes / 2);
 }
 
+/// About the most that the kernel holds for one of this process's sockets, to send.
+pub(crate) fn send_buffer_bytes() -> usize {
+    SEND_LIMIT_BYTES.get().map_or(BUFFER_BYTES, |&bytes| 2 * bytes)
+}
+
 /// Prepares a socket, best before it connects or listens. Accepted sockets inherit their listener's options.
 pub fn tune(socket: SockRef<'_>) -> io::Result<()> {
     static MAY_GROW: OnceLock<[bool; 2]> = OnceLock::new();
@@ -99,9 +104,14 @@ pub(crate) fn send(socket: &Socket, pieces: &[IoSlice<'_>]) -> io::Result<usize>
     Ok(sendmsg(socket, pieces, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
 }
 
+/// Sends one piece, for which the kernel need not read a list.
+pub(crate) fn send_one(socket: &Socket, bytes: &[u8]) -> io::Result<usize> {
+    Ok(rustix::net::send(socket, bytes, SendFlags::NOSIGNAL)?)
+}
+
 /// Sends part of a handshake. All of those together fit in any socket's buffer, so there is no need to wait for room.
 pub(crate) fn send_opening(socket: &Socket, message: &[u8]) -> io::Result<()> {
-    match send(socket, &[IoSlice::new(message)]) {
+    match send_one(socket, message) {
         Ok(bytes) if bytes == message.len() => Ok(()),
         Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
         _ => Err(io::ErrorKind::WriteZero.into()),

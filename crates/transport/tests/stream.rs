@@ -62,7 +62,9 @@ fn exactly_what_a_write_took_can_be_read_and_none_of_it_hides() {
             let due_bytes = space.len().min(taken_bytes - received.len());
             let middle = rng.usize(..=space.len());
             let (front, back) = space.split_at_mut(middle);
-            let bytes = or_nothing(reader.read_vectored(&mut [IoSliceMut::new(front), IoSliceMut::new(back)]));
+            let mut pieces = [IoSliceMut::new(front), IoSliceMut::new(back)];
+            let bytes = or_nothing(reader.read_vectored(&mut pieces));
+            assert_eq!(pieces[0].len(), middle);
             assert_eq!(bytes, due_bytes);
             received.extend_from_slice(&space[..bytes]);
 
