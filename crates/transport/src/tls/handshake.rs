@@ -16,7 +16,7 @@ use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 use socket2::Socket;
 
 use super::identity::Identity;
-use super::keys::{Connection, Keys};
+use super::keys::{Keys, Schedule};
 use super::record::{self, OVERHEAD_BYTES};
 use crate::tcp;
 
@@ -124,11 +124,16 @@ impl Handshake {
 
     /// Sends the handshake's last messages and the first words, together.
     pub fn finish(mut self, socket: &Socket) -> io::Result<Finished> {
-        let mut keys = Keys::new(match self.side {
-            Side::Caller(tls) => Connection::Caller(tls),
-            Side::Lender(tls) => Connection::Lender(tls),
+        let keys = match self.side {
+            Side::Caller(tls) => tls
+                .dangerous_into_kernel_connection()
+                .map(|(secrets, schedule)| Keys::new(secrets, Schedule::Caller(schedule))),
+            Side::Lender(tls) => tls
+                .dangerous_into_kernel_connection()
+                .map(|(secrets, schedule)| Keys::new(secrets, Schedule::Lender(schedule))),
             Side::Undecided(..) => unreachable!("the handshake is done"),
-        });
+        };
+        let mut keys = keys.map_err(io::Error::other)?;
         if !self.first_words.is_empty() {
             let start = self.outgoing.len();
             self.outgoing.resize(start + self.first_words.len() + OVERHEAD_BYTES, 0);

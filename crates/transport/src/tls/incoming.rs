@@ -118,7 +118,7 @@ impl Incoming {
                     return;
                 }
             }
-            match self.open_next(keys, buffer, room) {
+            match self.open_next(keys, buffer) {
                 Ok(true) => {}
                 Ok(false) => return,
                 Err(error) => self.end = Some(Err(error)),
@@ -127,17 +127,12 @@ impl Incoming {
     }
 
     /// False if there is no whole record.
-    fn open_next(&mut self, keys: &mut Keys, buffer: &mut [u8], room: &mut Room<'_, '_>) -> Result<bool, BadRecord> {
+    fn open_next(&mut self, keys: &mut Keys, buffer: &mut [u8]) -> Result<bool, BadRecord> {
         let sealed = &mut buffer[self.sealed.clone()];
         let Some(record_bytes) = record::whole_length(sealed)? else { return Ok(false) };
         let text_start = self.sealed.start + HEADER_BYTES;
         self.sealed.start += record_bytes;
-
-        let data_bytes = match keys.open(&mut sealed[..record_bytes], room.front())? {
-            Opened::Delivered(bytes) => {
-                room.advance(bytes);
-                bytes
-            }
+        let data_bytes = match keys.open(&mut sealed[..record_bytes])? {
             Opened::InPlace(bytes) => {
                 self.text = text_start..text_start + bytes;
                 bytes

@@ -1,31 +1,38 @@
-//! The keys of an open tunnel, which stay with rustls. Its unbuffered interface seals and opens single records.
+//! The keys of an open tunnel, which seal and open single records, and their renewal (RFC 8446, sections 4.6.3 and 5).
+//!
+//! rustls hands them over as it would to the kernel's TLS, and derives each next one.
 
-use rustls::client::UnbufferedClientConnection;
-use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use rustls::client::ClientConnectionData;
+use rustls::kernel::KernelConnection;
+use rustls::server::ServerConnectionData;
+use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
 
-use super::record::{BadRecord, HEADER_BYTES, MAX_RECORD_BYTES, OVERHEAD_BYTES};
+use super::record::{self, ALERT, BadRecord, DATA, HANDSHAKE, HEADER_BYTES, OVERHEAD_BYTES, TAG_BYTES};
 use super::stack::on_own_stack;
 
-/// A key is renewed before the first batch after this many records, well before rustls would.
+/// A key is renewed before the first batch after this many records. That is under half of AES-GCM's limit (section 5.5).
 pub(super) const RECORDS_PER_KEY: u64 = if cfg!(test) { 1 << 6 } else { 1 << 23 };
-const KEY_UPDATE_BYTES: usize = 5 + OVERHEAD_BYTES;
+/// A `KeyUpdate`, by which the sender says that it renews its key. With the second it asks the receiver to renew its own too.
+const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
+const REQUESTING_KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 1];
+const CLOSE_NOTIFY: u8 = 0;
 
-pub(super) enum Connection {
-    Caller(Box<UnbufferedClientConnection>),
-    Lender(Box<UnbufferedServerConnection>),
+/// What derives the next keys.
+pub(super) enum Schedule {
+    Caller(KernelConnection<ClientConnectionData>),
+    Lender(KernelConnection<ServerConnectionData>),
 }
 
 pub(super) struct Keys {
-    tls: Connection,
-    sealed_records: u64,
+    sealing: Key,
+    opening: Key,
     is_renewal_requested: bool,
+    schedule: Box<Schedule>,
 }
 
 /// What an authentic record held.
 pub(super) enum Opened {
-    /// This much data, which now lies at the start of the destination.
-    Delivered(usize),
     /// This much data, which now lies behind the record's header.
     InPlace(usize),
     /// A renewal of the peer's key.
@@ -34,85 +41,117 @@ pub(super) enum Opened {
     End,
 }
 
-macro_rules! process {
-    ($keys:expr, $input:expr, $obey:ident($($argument:expr),*)) => {
-        match &mut $keys.tls {
-            Connection::Caller(tls) => $obey(tls.process_tls_records($input), $($argument),*),
-            Connection::Lender(tls) => $obey(tls.process_tls_records($input), $($argument),*),
-        }
-    };
-}
-
 impl Keys {
-    pub fn new(tls: Connection) -> Self {
-        Self { tls, sealed_records: 0, is_renewal_requested: false }
+    pub fn new(secrets: ExtractedSecrets, schedule: Schedule) -> Self {
+        let (sealing, opening) = (Key::new(secrets.tx), Key::new(secrets.rx));
+        Self { sealing, opening, is_renewal_requested: false, schedule: Box::new(schedule) }
     }
 
+    /// Makes a record of `text` at the start of `out`, and returns its length.
     pub fn seal(&mut self, text: &[u8], out: &mut [u8]) -> usize {
-        self.sealed_records += 1;
-        process!(self, &mut [], encrypt(text, out))
+        self.sealing.seal(DATA, text, out)
     }
 
-    /// rustls takes its text in one piece, and not from where the record goes.
+    /// Makes a record at the start of `out`, whose text is in its place already, and returns its length.
     pub fn seal_in_place(&mut self, text_bytes: usize, out: &mut [u8]) -> usize {
-        let spare_start = out.len() - text_bytes;
-        out.copy_within(HEADER_BYTES..HEADER_BYTES + text_bytes, spare_start);
-        let (out, text) = out.split_at_mut(spare_start);
-        debug_assert!(out.len() >= MAX_RECORD_BYTES);
-        self.seal(text, out)
+        self.sealing.seal_in_place(DATA, text_bytes, out)
     }
 
+    /// Renews the sealing key if it is worn, or if the peer has asked for that. Returns the length of the record that says so,
+    /// which is at the start of `out`, or 0.
     pub fn renew_if_due(&mut self, out: &mut [u8]) -> usize {
-        if self.sealed_records < RECORDS_PER_KEY && !self.is_renewal_requested {
+        if self.sealing.sequence < RECORDS_PER_KEY && !self.is_renewal_requested {
             return 0;
         }
-        (self.sealed_records, self.is_renewal_requested) = (0, false);
-        on_own_stack(|| (0..3).map(|_| process!(self, &mut [], renew(out))).sum())
+        let bytes = self.sealing.seal(HANDSHAKE, KEY_UPDATE, out);
+        on_own_stack(|| self.renew_sealing());
+        self.is_renewal_requested = false;
+        bytes
     }
 
-    pub fn open(&mut self, record: &mut [u8], destination: &mut [u8]) -> Result<Opened, BadRecord> {
-        let is_maybe_renewal = record.len() == KEY_UPDATE_BYTES;
-        let mut overflow = Vec::new();
-        let mut open = || process!(self, record, decrypt(destination, &mut overflow));
-        let opened = if is_maybe_renewal { on_own_stack(open) } else { open() }?;
-        record[HEADER_BYTES..][..overflow.len()].copy_from_slice(&overflow);
-        self.is_renewal_requested |= matches!(opened, Opened::Renewal);
-        Ok(opened)
-    }
-}
-
-fn encrypt<Data>(status: UnbufferedStatus<'_, '_, Data>, text: &[u8], out: &mut [u8]) -> usize {
-    let Ok(ConnectionState::WriteTraffic(mut traffic)) = status.state else { unreachable!("nothing else is due") };
-    traffic.encrypt(text, out).expect("there is room")
-}
-
-/// One of the three steps of a renewal.
-fn renew<Data>(status: UnbufferedStatus<'_, '_, Data>, out: &mut [u8]) -> usize {
-    match status.state {
-        Ok(ConnectionState::WriteTraffic(traffic)) => traffic.refresh_traffic_keys().expect("it is TLS 1.3"),
-        Ok(ConnectionState::EncodeTlsData(mut message)) => return message.encode(out).expect("there is room"),
-        Ok(ConnectionState::TransmitTlsData(message)) => message.done(),
-        _ => {}
-    }
-    0
-}
-
-fn decrypt<Data>(
-    status: UnbufferedStatus<'_, '_, Data>,
-    destination: &mut [u8],
-    overflow: &mut Vec<u8>,
-) -> Result<Opened, BadRecord> {
-    match status.state.map_err(|_| BadRecord::NotAuthentic)? {
-        ConnectionState::ReadTraffic(mut traffic) => {
-            let text = traffic.next_record().and_then(Result::ok).ok_or(BadRecord::Unexpected)?.payload;
-            let Some(place) = destination.get_mut(..text.len()) else {
-                overflow.extend_from_slice(text);
-                return Ok(Opened::InPlace(text.len()));
-            };
-            place.copy_from_slice(text);
-            Ok(Opened::Delivered(text.len()))
+    /// Opens a whole record. After an error the keys must open no other.
+    pub fn open(&mut self, record: &mut [u8]) -> Result<Opened, BadRecord> {
+        let padded = self.opening.open_in_place(record)?;
+        let text_bytes = padded.iter().rposition(|&byte| byte != 0).ok_or(BadRecord::Unexpected)?;
+        match (padded[text_bytes], &padded[..text_bytes]) {
+            (DATA, _) => Ok(Opened::InPlace(text_bytes)),
+            (HANDSHAKE, message @ (KEY_UPDATE | REQUESTING_KEY_UPDATE)) => {
+                self.is_renewal_requested |= message == REQUESTING_KEY_UPDATE;
+                on_own_stack(|| self.renew_opening());
+                Ok(Opened::Renewal)
+            }
+            (ALERT, &[_, CLOSE_NOTIFY]) => Ok(Opened::End),
+            (ALERT, &[_, description]) => Err(BadRecord::Alert(description)),
+            _ => Err(BadRecord::Unexpected),
         }
-        ConnectionState::PeerClosed => Ok(Opened::End),
-        _ => Ok(Opened::Renewal),
+    }
+
+    /// Never inlined, so that the key passes through no other stack than the one it is called on.
+    #[inline(never)]
+    fn renew_sealing(&mut self) {
+        let secrets = match &mut *self.schedule {
+            Schedule::Caller(schedule) => schedule.update_tx_secret(),
+            Schedule::Lender(schedule) => schedule.update_tx_secret(),
+        };
+        self.sealing = Key::new(secrets.expect("TLS 1.3 can renew its keys"));
+    }
+
+    /// Never inlined, so that the key passes through no other stack than the one it is called on.
+    #[inline(never)]
+    fn renew_opening(&mut self) {
+        let secrets = match &mut *self.schedule {
+            Schedule::Caller(schedule) => schedule.update_rx_secret(),
+            Schedule::Lender(schedule) => schedule.update_rx_secret(),
+        };
+        self.opening = Key::new(secrets.expect("TLS 1.3 can renew its keys"));
+    }
+}
+
+/// One direction's key.
+struct Key {
+    cipher: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+    /// The number of the next record. It only grows, so no nonce is used twice.
+    sequence: u64,
+}
+
+impl Key {
+    fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else { unreachable!("it is our only suite") };
+        let cipher = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).expect("it is the suite's key"));
+        Self { cipher, iv: iv.as_ref().try_into().expect("it is the suite's IV"), sequence }
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = self.iv;
+        for (byte, count) in nonce[NONCE_LEN - size_of::<u64>()..].iter_mut().zip(self.sequence.to_be_bytes()) {
+            *byte ^= count;
+        }
+        self.sequence = self.sequence.checked_add(1).expect("2^64 records take centuries");
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    fn seal(&mut self, kind: u8, text: &[u8], out: &mut [u8]) -> usize {
+        out[HEADER_BYTES..][..text.len()].copy_from_slice(text);
+        self.seal_in_place(kind, text.len(), out)
+    }
+
+    fn seal_in_place(&mut self, kind: u8, text_bytes: usize, out: &mut [u8]) -> usize {
+        let (header, nonce) = (record::header(text_bytes), self.next_nonce());
+        out[..HEADER_BYTES].copy_from_slice(&header);
+        let (body, rest) = out[HEADER_BYTES..].split_at_mut(text_bytes + 1);
+        body[text_bytes] = kind;
+        let tag = self.cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body).expect("a record is short");
+        rest[..TAG_BYTES].copy_from_slice(tag.as_ref());
+        text_bytes + OVERHEAD_BYTES
+    }
+
+    /// Returns the text, its type and the padding. The tag covers the header too.
+    fn open_in_place<'a>(&mut self, record: &'a mut [u8]) -> Result<&'a [u8], BadRecord> {
+        let (nonce, (header, body)) = (self.next_nonce(), record.split_at_mut(HEADER_BYTES));
+        if header[0] != DATA {
+            return Err(BadRecord::NotAuthentic);
+        }
+        Ok(self.cipher.open_in_place(nonce, Aad::from(header), body).map_err(|_| BadRecord::NotAuthentic)?)
     }
 }
