@@ -80,4 +80,6 @@ the new one went to ordinary memory. That is 256 GiB, or a few minutes of small 
 | **Know beforehand when keys are made** | The caller has to follow the records' headers. |
 
 The caller renews by itself after 2^23 records, on that stack, so rustls never does. The lender's renewals are encrypted, but their length of 22 bytes is not. A batch with a record of that length is decrypted on that stack.
-[The tests](../crates/transport/src/tls/renewal.rs) count the keys that are allocated each way. Without the look at lengths, 3 of 6 were exposed in one, and 2 of 2 in the other.
+The tests counted the keys that were allocated each way. Without the look at lengths, 3 of 6 were exposed in one, and 2 of 2 in the other.
+
+Since [the records are our own](tls-records.md), a renewal is seen when it is decrypted, and nobody follows headers.
