@@ -1,6 +1,6 @@
 # An orderly restart of all lenders ended every job that allocated
 
-**Status:** mended for a heap that two lenders can hold. [Larger ones](lenders-turns-stop-after-two-successors.md), and [writes during a repair](write-waits-for-ever-when-all-lenders-stop-during-a-repair.md), are open.
+**Status:** mended. This first fix served only a heap that two lenders can hold: see also [larger ones](lenders-turns-stop-after-two-successors.md), and [writes during a repair](write-waits-for-ever-when-all-lenders-stop-during-a-repair.md).
 
 - **Found by:** a test from outside.
 - **How it showed:** four lenders got SIGTERM together. Each stayed, as it might have a last copy. The job's next `malloc` failed with "no lender is in service", within its reservation. A program that retried was refused for ever, as the lenders waited for its end.

@@ -1,18 +1,12 @@
-# A job's writes wait for ever when all lenders are restarted during a repair
+# A job's writes waited for ever when all lenders were restarted during a repair
 
-**Status:** open. Its reproducer is `tests/bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair`.
+**Status:** mended. b145d9d3 has it too.
 
-**Found by:** a test from outside of [the restart of all lenders](restart-of-all-lenders-refuses-an-allocation.md).
+- **Found by:** a test from outside of [the restart of all lenders](restart-of-all-lenders-refuses-an-allocation.md).
+- **How it showed:** one of two lenders crashed and returned. While its repair was half done, both got SIGTERM. The job's writes to the slabs with one copy waited for a second host, and both lenders stayed for the job. Nothing had moved 50 s later, in 3 of 3 runs.
+- **Cause:** the half-repaired lender could have left, as the other had every slab. But lenders that are out of time count on each other only at a job's request, and only a waiting allocation sent that.
+- **Fix:** a write or a sync that waits for room for a second copy [asks too](../../crates/store/src/protocol/coordinator/restarts.rs). A slab that merely has one copy does not: after a stop for good, the turn would take away second copies that a job could have finished with.
+- **Test:** in the simulator, `a_restart_of_all_lenders_during_a_repair_takes_turns…`; on real processes, `tests/bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair`.
+- **Cost:** none while no lender is stopping.
 
-**Severity:** HANG (a deadlock). No data is lost. b145d9d3 has it too; 14f80b7f mended it only for allocations.
-
-**Promise:** daily-work.md, "restart them all at once"; 69 has a write wait for a second host, which a restart should bring.
-
-**How it shows.** One of two lenders crashes and returns. While its repair is half done, both get SIGTERM, and each would be started again at its exit. The repair stops there. The job's writes to the slabs with one copy wait for a second host, and both lenders stay for the job. Nothing had moved 50 s later (3 of 3 runs, with stop timeouts of 4 and 10 s). After a finished repair the same job ends well.
-A random run on three lenders ended in a like state for over three minutes, after a second restart soon after the first.
-
-**Who meets it.** A restart of all lenders, while a repair that outlasts the stop timeout is under way: a restart that is issued twice, or one after a crash.
-
-**Cause.** The half-repaired lender could leave, as the other has every slab, but that one is out of time and does not count (crates/lender/src/repair/rounds.rs:101). Only a waiting allocation sends `AwaitSuccessor` (`await_second_host`, crates/store/src/protocol/coordinator/rearranging.rs:323); a waiting write or sync does not.
-
-**Cure.** Also send `AwaitSuccessor` to the stopping lenders, each `SLOW_PERIOD`, while a slab has one copy and no lender to take a second (the state that events.rs:114 reports). If every lender has a true last copy, none can go even then, and the repair would have to go on between stopping lenders.
+If every lender has a true last copy, as when the crashed one has not returned, none can go. The job then asks for a lender to be added.

@@ -213,6 +213,16 @@ impl Lender {
         *self.state.ways.agents.lock() = agents;
     }
 
+    /// Tells its jobs that it has been told to stop, so that they can wait for its successor.
+    pub fn announce_stop(&self) {
+        self.state.ledger.write().is_stopping = true;
+    }
+
+    /// Lets the next [`Self::last_copy_bytes`] count on lenders that are stopping too, as if a job waited for this one's successor.
+    pub fn expect_successor(&self) {
+        self.state.ledger.write().is_successor_awaited = true;
+    }
+
     /// The size of its copies of which it finds no other on those `members` that stay. It asks them, which may take seconds.
     ///
     /// Before it stops on the strength of that, [resize](Self::resize) it to nothing, so that no other counts on it.

@@ -234,7 +234,7 @@ pub enum Command {
     FindSlow(bool),
     /// The slabs with these [serial numbers](SlabId::serial) are gone for good, wherever they were. It is answered as a ping.
     Release(Vec<Range<u64>>),
-    /// Tells a lender that is stopping that an allocation waits for its successor. It is answered as a ping.
+    /// Tells a lender that is stopping that an allocation, a write or a sync waits for its successor. It is answered as a ping.
     AwaitSuccessor,
 }
 
@@ -424,6 +424,8 @@ pub struct Room {
     pub shrinks_to_bytes: Option<u64>,
     /// It is to be emptied. A job that has no entry for it from the directory goes by this.
     pub is_draining: bool,
+    /// It has been told to stop. Mostly another will take its place.
+    pub is_stopping: bool,
     /// Another job needs room, and this one has not yet said that it has helped.
     pub appeal: Option<Help>,
     /// It has [`News`] for the job.

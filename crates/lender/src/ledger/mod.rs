@@ -206,6 +206,8 @@ pub struct Ledger<M> {
     pub shed_connections: AtomicU64,
     /// It has to be rid of all that it holds.
     pub is_draining: bool,
+    /// See [`Room::is_stopping`].
+    pub is_stopping: bool,
     /// A job has said that it [waits](Command::AwaitSuccessor) for this lender to make way. Whoever acts on that takes it back.
     pub is_successor_awaited: bool,
     /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
@@ -236,6 +238,7 @@ impl<M> Ledger<M> {
             arrived_bytes: AtomicU64::new(0),
             shed_connections: AtomicU64::new(0),
             is_draining: false,
+            is_stopping: false,
             is_successor_awaited: false,
             max_notes_bytes: usize::MAX,
             notes_bytes: Arc::default(),
@@ -651,6 +654,7 @@ impl<M> Ledger<M> {
             held_bytes: self.unfilled_bytes_of(job),
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             is_draining: self.is_draining,
+            is_stopping: self.is_stopping,
             is_slow: self.is_slow(),
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),

@@ -92,7 +92,7 @@ fn run(state: &Arc<State>) {
 ///
 /// **Invariant:** a lender says that it is going before it last asks the others. So of two that go at once, one sees the other go.
 ///
-/// Lenders that are out of time do not count, so that all stay if all are stopped. But a job whose allocation waits needs their successors.
+/// Lenders that are out of time do not count, so that all stay if all are stopped. But a job that waits needs their successors, and a restart must end.
 pub(crate) fn last_copy_bytes(state: &Arc<State>, members: &[Member]) -> u64 {
     /// Those that try in the same moment all fail. So each lets most requests pass, which come several times a second.
     const REQUESTS_PER_TRY: u8 = 4;

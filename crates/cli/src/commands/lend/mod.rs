@@ -5,6 +5,7 @@ mod presence;
 mod pressure;
 mod readiness;
 mod reclaim;
+mod restart;
 mod sizing;
 mod workers;
 
@@ -38,6 +39,7 @@ use goodbyes::Goodbyes;
 use presence::{Occupant, Presence};
 use readiness::Readiness;
 use reclaim::{Reason, Reclaimer, Signs, Sweep};
+use restart::Restart;
 use sizing::{Limits, Sizing, Stage, Warnings};
 
 const STOP_SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
@@ -371,12 +373,14 @@ fn serve(
     let mut agents = BTreeMap::<JobId, SocketAddr>::new();
     let (mut turn, mut goodbyes) = (0, Goodbyes::default());
     let (mut last_listed, mut absentees, mut is_staying) = (Vec::new(), Vec::new(), false);
+    let mut restart = Restart::default();
     loop {
         for signal in signals.pending() {
             if signal == SIGINT || deadline.replace(Instant::now() + options.stop_timeout).is_some() {
                 return true;
             }
             directory.set_deadline(deadline);
+            lender.announce_stop();
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
         let states = watch.states(lender.jobs());
@@ -447,6 +451,13 @@ fn serve(
             sizing.list_again();
         }
         let is_empty = sizing.adjust(lender, stage).capacity_bytes == 0;
+        if deadline.is_some() {
+            restart.observe(&last_listed);
+        }
+        // A drain keeps two copies, so it comes first. If it has no room, only this lender's successor will bring any.
+        if restart.is_under_way() && sizing.was_stuck() {
+            lender.expect_successor();
+        }
         if deadline.is_some_and(|deadline| is_empty || Instant::now() >= deadline) {
             let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return false };
             if !std::mem::replace(&mut is_staying, true) {

@@ -73,6 +73,11 @@ impl Sizing {
         self.watch.orders_for(other)
     }
 
+    /// Whether, at the latest adjustment, it had been unable for a while to give back memory that it owes.
+    pub fn was_stuck(&self) -> bool {
+        self.was_stuck
+    }
+
     pub fn list_again(&self) {
         self.registration.restore();
     }

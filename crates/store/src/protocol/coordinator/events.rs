@@ -52,11 +52,13 @@ impl Events {
         }
     }
 
-    pub fn handle_waiting_allocation(&mut self, bytes: u64) {
-        self.lines.push(format!(
-            "an allocation of {} waits for a second host: two copies need two hosts, and the lenders in service are on one. Add a lender",
-            mib(bytes)
-        ));
+    pub fn handle_waiting_allocation(&mut self, bytes: u64, peers: &Peers) {
+        let cause = if peers.is_cut_off() {
+            "a second host: two copies need two hosts, and the lenders in service are on one. Add a lender"
+        } else {
+            "room: several lenders are stopping at once. Start them again, or add a lender"
+        };
+        self.lines.push(format!("an allocation of {} waits for {cause}", mib(bytes)));
     }
 
     pub fn handle_reclaimed(&mut self) {

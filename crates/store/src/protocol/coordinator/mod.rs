@@ -19,6 +19,7 @@ mod relays;
 mod releases;
 mod replicas;
 mod reservation;
+mod restarts;
 mod shortfall;
 mod standby;
 mod standstill;
@@ -106,6 +107,8 @@ pub(crate) struct Coordinator {
     members_at: Duration,
     reviews: u64,
     review_at: Duration,
+    /// The lenders that are stopping are not asked to make way again before then.
+    ask_for_successors_at: Duration,
     rng: fastrand::Rng,
 }
 
@@ -141,6 +144,7 @@ impl Coordinator {
             lacks_lenders: None,
             reviews: 0,
             review_at: Duration::ZERO,
+            ask_for_successors_at: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
         }
     }
@@ -185,7 +189,7 @@ impl Coordinator {
         let copies = if self.peers.awaits_second_host && self.peers.is_cut_off() { 1 } else { 2 };
         let has_heard_of_lenders = self.peers.iter().next().is_some();
         let most_bytes = usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies;
-        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes && !self.peers.awaits_restarts()) {
+        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes && !self.awaits_restarts(bytes, false)) {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
@@ -632,6 +636,7 @@ impl Coordinator {
             self.slabs[slab.index()].as_ref().map(|replicas| replicas.precedence(&self.peers))
         });
         let (mut risks, mut lacks_room) = (Risks::default(), false);
+        let mut is_room_awaited = false;
         for slab in slabs {
             self.backlog.remove(slab);
             if let Some(replicas) = &mut self.slabs[slab.index()] {
@@ -644,7 +649,10 @@ impl Coordinator {
                 } else {
                     replicas.count_risks(&mut risks, &self.peers);
                 }
-                lacks_room |= replicas.awaits_room(&self.peers);
+                if replicas.awaits_room(&self.peers) {
+                    lacks_room = true;
+                    is_room_awaited |= replicas.is_urgent || !self.syncs.is_empty();
+                }
             }
             if self.slabs[slab.index()].as_ref().is_none_or(|replicas| replicas.is_settled(&self.peers)) {
                 self.unsettled.remove(&slab);
@@ -653,6 +661,9 @@ impl Coordinator {
         }
         let single_bytes = risks.under_replicated_bytes + self.backlog.under_replicated_bytes();
         self.events.handle_progress(single_bytes, lacks_room, self.peers.now);
+        if is_room_awaited {
+            self.ask_for_successors();
+        }
         self.peers.publish();
         single_bytes
     }

@@ -370,11 +370,6 @@ impl Peers {
         !are_two_hosts(self.hosts(Lender::takes_copies))
     }
 
-    /// Whether the job waits for a second host, and lenders that are stopping may return with any amount of room.
-    pub fn awaits_restarts(&self) -> bool {
-        self.awaits_second_host && self.is_cut_off() && self.lenders.iter().any(Lender::is_stopping)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (Peer, &Lender)> + Clone {
         (0..).map(Peer).zip(&self.lenders)
     }

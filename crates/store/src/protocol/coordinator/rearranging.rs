@@ -315,13 +315,13 @@ impl Coordinator {
         }
     }
 
-    /// Whether a second host might be all that it lacks, and the job waits for one.
+    /// Whether a second host, or the lenders' restart, might be all that it lacks, and the job waits for one.
     fn lacks_only_a_host(&self, reservation: &Reservation, survey: &Survey) -> bool {
+        let fits = || reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum();
         self.peers.awaits_second_host
             && (self.is_child || self.view.read().peak_reserved_bytes > 0)
-            && self.peers.is_cut_off()
-            && (self.peers.awaits_restarts()
-                || reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum())
+            && (self.awaits_restarts(reservation.bytes(), reservation.was_told_of)
+                || (self.peers.is_cut_off() && fits()))
     }
 
     /// False if it must be refused.
@@ -330,13 +330,9 @@ impl Coordinator {
         if waits {
             (reservation.began, self.rearranging.survey_at) = (self.peers.now, self.peers.now + SLOW_PERIOD);
             if !std::mem::replace(&mut reservation.was_told_of, true) {
-                self.events.handle_waiting_allocation(reservation.bytes());
+                self.events.handle_waiting_allocation(reservation.bytes(), &self.peers);
             }
-            // Lenders that stop together all stay, until they hear that a job needs their successors.
-            let stopping = self.peers.iter().filter(|(_, lender)| lender.is_stopping()).map(|(peer, _)| peer);
-            for peer in Vec::from_iter(stopping) {
-                self.peers.send(peer, Command::AwaitSuccessor);
-            }
+            self.ask_for_successors();
         }
         waits
     }

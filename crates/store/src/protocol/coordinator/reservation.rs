@@ -58,7 +58,7 @@ pub(super) struct Reservation {
     pub is_spare: bool,
     /// It has nothing, and asks nobody.
     pub is_waiting_for_room: bool,
-    /// The user has been told that it waits for a second host.
+    /// The user has been told that it waits for a second host, or for lenders that are being restarted.
     pub was_told_of: bool,
     /// Its lenders were named by [`Self::take`]. True if with standbys.
     planned: Option<bool>,
