@@ -33,7 +33,7 @@ We began from a design on paper, with a small exhaustive model. These are the pl
 
 ## The simulator
 
-[It](../crates/cluster/tests/reruns/world.rs) runs the four real machines, and models the steps that drive them. Its six stories have crashes, pauses, one-sided cuts, partitions, late messages, reboots, new pods, retired hosts, unequal racks, replaced and suspended agents, static steps, and an etcd that is down, empty or old.
+[It](../crates/cluster/tests/reruns/world.rs) runs the four real machines, and models the steps that drive them. Its nine stories have crashes, pauses, one-sided cuts, partitions, late messages, reboots, new pods, retired hosts, unequal racks, replaced and suspended agents, static steps, and an etcd that is down, empty or old.
 A seed of the first four takes about 30 ms in a debug build on a busy machine. CI runs 1,000, and the soak 100,000.
 
 - **Writing it** showed two holes before it ran. A lender could write a lost order back before the rerun looked, and so hide a gap in which etcd had said yes: the rerun now notices that the order's lease has changed. And a witness that crashed, and whose successor then left in good order, had nobody to speak for it.

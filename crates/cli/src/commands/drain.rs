@@ -40,7 +40,7 @@ pub struct Options {
     /// Let the lender take new slabs again
     #[arg(long, conflicts_with = "forget")]
     cancel: bool,
-    /// Remove a lender that is down for good from `farside status`
+    /// Remove a lender that is down for good from `farside status`; no rerun waits for it any more
     #[arg(long)]
     forget: bool,
     /// Give up when nothing has moved for this long; the lender stays marked
@@ -83,8 +83,15 @@ pub fn run(options: &Options) -> Result<()> {
         let answers =
             failure.is_none_or(|error| error.kind() == ErrorKind::Unsupported && cluster::is_from_a_lender(&error));
         ensure!(!answers, "{address} is alive: it has lost only its lease. Drain it and stop it instead");
+        let witnessed = farside_cluster::reruns::forget_witness(member.id, &directory)?;
         directory.forget_lender(member)?;
         eprintln!("{address} is forgotten.");
+        for job in witnessed {
+            eprintln!(
+                "A rerun of the job {} will not wait for it. If both are only cut off, end that job first.",
+                job.id
+            );
+        }
     } else {
         let (began, mut has_told) = (Instant::now(), false);
         let room = loop {

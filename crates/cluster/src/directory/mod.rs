@@ -230,6 +230,13 @@ impl Directory {
         self.wait_for(keeper::list_again(&self.connection, record))
     }
 
+    /// Notes in the job's entry, dormant or not, that one of its witnesses is down for good.
+    pub fn forget_witness(&self, job: JobId, lender: LenderId) -> Result<(), Error> {
+        // An entry that becomes dormant meanwhile is found by the second edit.
+        self.edit(&records::started_key(job), |record: &mut JobRecord| record.forget_witness(lender))?;
+        self.edit(&records::dormant_key(job), |dormant: &mut Dormant| dormant.record.forget_witness(lender))
+    }
+
     /// Leaves a lender's last word to the reruns of the jobs whose witness it was. `None` only says that it has ended.
     pub fn note_farewell(&self, lender: LenderId, farewell: Option<&Farewell>) -> Result<(), Error> {
         // A lender may crash again and again. The others write back what a silent job's rerun still needs.
@@ -439,6 +446,21 @@ impl Directory {
             }
             access::change(client, key, |_| vec![TxnOp::put(key, value.clone(), Some(options.clone()))]).await
         }))
+    }
+
+    /// Changes an entry, if there is one, and leaves it under its lease.
+    fn edit<T>(&self, key: &str, action: impl Fn(&mut T)) -> Result<(), Error>
+    where
+        T: serde::Serialize + serde::de::DeserializeOwned,
+    {
+        let secret = &self.connection.secret;
+        self.change(key, |pair| {
+            let entries = Entries::from_iter(pair.and_then(|pair| signed::open(secret, pair)));
+            let Some(mut value) = records::decode(&entries, key) else { return Vec::new() };
+            action(&mut value);
+            let signed = signed::sign(secret, key, &records::encode(&value));
+            vec![TxnOp::put(key, signed, Some(PutOptions::new().with_ignore_lease()))]
+        })
     }
 
     fn change(&self, key: &str, changes: impl Fn(Option<&KeyValue>) -> Vec<TxnOp>) -> Result<(), Error> {

@@ -165,6 +165,15 @@ pub(crate) struct Dormant {
     pub since: u64,
 }
 
+impl JobRecord {
+    /// Marks the witness that is this lender as [forgotten](Witness::is_forgotten).
+    pub fn forget_witness(&mut self, lender: LenderId) {
+        for witness in self.witnesses.iter_mut().filter(|witness| witness.lender == Some(lender)) {
+            witness.is_forgotten = true;
+        }
+    }
+}
+
 /// One of a job's [witnesses](crate::reruns::witnesses).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witness {
@@ -177,6 +186,9 @@ pub struct Witness {
     /// It only keeps the job's claims, as its rack would otherwise have over half of the votes.
     #[serde(default)]
     pub is_spare: bool,
+    /// An operator has said that it is down for good. The job never says so, and so takes that back with its next word to etcd.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forgotten: bool,
 }
 
 impl Witness {
@@ -188,7 +200,13 @@ impl Witness {
 
 impl From<&Member> for Witness {
     fn from(lender: &Member) -> Self {
-        Self { host: lender.host.clone(), address: lender.address, lender: Some(lender.id), is_spare: false }
+        Self {
+            host: lender.host.clone(),
+            address: lender.address,
+            lender: Some(lender.id),
+            is_spare: false,
+            is_forgotten: false,
+        }
     }
 }
 

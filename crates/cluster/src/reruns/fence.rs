@@ -1,7 +1,8 @@
 //! A rerun's wait for the last [permit](super::permit) that the job which it replaces can have got.
 //!
 //! **Invariant: it ends one term after etcd has had the order, and after so many witnesses have said no that no quorum is left.**
-//! A no is an answer or a farewell. A gap in the roster is none: etcd may have lost its data, and the witness be cut off with the job.
+//! A no is an answer, a farewell, or an operator's word that the witness is down for good.
+//! A gap in the roster is none: etcd may have lost its data, and the witness be cut off with the job.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -41,7 +42,7 @@ pub struct Fence {
     alive_at: Instant,
     /// Each lender that has said no, with the time by which it had.
     noes: BTreeMap<LenderId, (Witness, Instant)>,
-    /// Likewise each witness that has left a farewell. It speaks for no other lender of its host.
+    /// Likewise each witness that has left a farewell, or has been forgotten. It speaks for no other lender of its host.
     departed: BTreeMap<LenderId, Instant>,
     /// The lenders that have passed on what the job has told them.
     spoken: BTreeSet<LenderId>,
@@ -76,11 +77,14 @@ impl Fence {
         self.alive_at = now;
     }
 
-    /// Takes the entry that etcd has now. One from a backup may be older than one that was read before.
-    pub fn read_entry(&mut self, job: JobRecord) {
+    /// Takes the entry that etcd has `now`. One from a backup may be older than one that was read before.
+    pub fn read_entry(&mut self, job: JobRecord, now: Instant) {
         self.claim = self.claim.max(job.claim());
         if job.generation >= self.job.generation {
             self.job = job;
+        }
+        for lender in self.job.witnesses.iter().filter(|it| it.is_forgotten).filter_map(|it| it.lender) {
+            self.departed.entry(lender).or_insert(now);
         }
     }
 

@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use farside_lender::Lender;
 use farside_lender::reruns::{Fate, Question};
-use farside_wire::{JobId, Member, Secret};
+use farside_wire::{JobId, LenderId, Member, Secret};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{self, QUERY_TIMEOUT};
@@ -99,6 +99,18 @@ pub fn forget(job: &JobRecord, directory: &Directory, secret: &Secret) -> Result
         farside_lender::ask((*lender)?, *address, secret, Question::Forget { job: job.id }, QUERY_TIMEOUT).ok()
     });
     Ok(())
+}
+
+/// Takes an operator's word that a lender is down for good, for the reruns of the jobs whose witness it is now. Returns those jobs.
+///
+/// A farewell would outlast the lender's return, if the operator is wrong. This lasts only until a job speaks to etcd again.
+pub fn forget_witness(lender: LenderId, directory: &Directory) -> Result<Vec<JobRecord>, Error> {
+    let mut jobs = jobs::all(jobs::with_dormant(directory)?);
+    jobs.retain(|job| job.witnesses.iter().any(|witness| witness.lender == Some(lender)));
+    for job in &jobs {
+        directory.forget_witness(job.id, lender)?;
+    }
+    Ok(jobs)
 }
 
 /// For a lender that is about to register: notes the end of any that has crashed at its address, as the roster is about to forget that one.

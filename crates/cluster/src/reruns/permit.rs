@@ -81,6 +81,8 @@ pub struct Permit {
     recorded_generation: Option<u64>,
     /// The latest call to which each witness has said yes.
     yeses: BTreeMap<LenderId, Call>,
+    /// When any lender was last asked a question that it has answered.
+    answered_at: BTreeMap<LenderId, Instant>,
     /// The lenders that have yet to answer.
     called: BTreeSet<LenderId>,
     /// The lenders that have taken a plea, and have yet to be asked for its outcome.
@@ -98,6 +100,7 @@ impl Permit {
             directory_at: None,
             recorded_generation: None,
             yeses: BTreeMap::new(),
+            answered_at: BTreeMap::new(),
             called: BTreeSet::new(),
             pleaded: BTreeMap::new(),
             fate: None,
@@ -152,6 +155,18 @@ impl Permit {
             self.terms.claim.generation += 1;
             let former = std::mem::replace(&mut self.terms.witnesses, chosen);
             self.terms.former = Some((former, self.terms.claim.generation));
+        }
+    }
+
+    /// The same for a job that hears etcd only through its pleas, and so goes by which of the `known` lenders have lately answered.
+    ///
+    /// It never comes down to one or two witnesses, or a partition would leave it those on its own side, which no rerun reaches.
+    pub fn follow_answering(&mut self, known: &[Member], own_hosts: &[String], now: Instant) {
+        self.answered_at.retain(|_, asked_at| age(Some(*asked_at), now) < ASKING_AGE);
+        let answering = Vec::from_iter(known.iter().filter(|it| self.answered_at.contains_key(&it.id)).cloned());
+        let chosen = witnesses::choose(&answering, &self.terms.witnesses, own_hosts, &mut self.random);
+        if chosen.len() >= self.terms.witnesses.len().min(witnesses::MIN_WITNESSES) {
+            self.follow(&answering, own_hosts, now);
         }
     }
 
@@ -213,6 +228,7 @@ impl Permit {
         {
             self.hear_directory(asked_at, Some(relayed.generation));
         }
+        self.answered_at.insert(call.lender, call.asked_at);
         if call.has_plea {
             self.pleaded.insert(call.lender, call.address);
         }

@@ -12,7 +12,7 @@ use crate::directory::Witness;
 /// Each is asked every few seconds while etcd is down, by every job.
 const MAX_WITNESSES: usize = 8;
 /// With fewer, a rerun cannot do without any. So lenders that drain make up this number.
-const MIN_WITNESSES: usize = 3;
+pub(super) const MIN_WITNESSES: usize = 3;
 
 /// Picks lenders on different hosts, from as many racks as it can, and keeps the `present` ones where that is as good.
 ///

@@ -206,6 +206,43 @@ fn a_death_and_one_crash(seed: u64) {
     assert_eq!(outcome, Some(world.hosts.len() == 2), "one crash holds up a dead job's rerun");
 }
 
+fn a_death_and_lenders_that_never_return(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_alive = false;
+    for host in 0..world.random.usize(1..=world.hosts.len()) {
+        world.crash(host);
+        world.forget_lender(host);
+    }
+    world.start_rerun(&world.backup());
+    world.pass(20 * SECOND);
+    assert!(world.rerun.is_some_and(|rerun| rerun.outcome.is_some()), "a forgotten lender holds up a dead job's rerun");
+}
+
+/// The lenders were only out of reach, and so was the job. Both return, and are then cut off again.
+fn an_operators_mistake_and_a_partition(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_cut_from_etcd = true;
+    (0..world.hosts.len()).for_each(|host| world.forget_lender(host));
+    world.heal();
+    world.pass(2 * SECOND);
+    partition(&mut world);
+    world.start_rerun(&world.backup());
+    world.pass(40 * SECOND);
+}
+
+/// The job does not reach etcd at any time.
+fn missed_restarts_and_then_an_outage_of_etcd(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_cut_from_etcd = true;
+    for host in 0..world.hosts.len() {
+        maintain(&mut world, host);
+        run_without_a_break(&mut world, 2 * SECOND);
+    }
+    run_without_a_break(&mut world, 12 * SECOND);
+    world.is_etcd_up = false;
+    run_without_a_break(&mut world, 30 * SECOND);
+}
+
 fn tell(story: fn(u64), seeds: Range<u64>) {
     for seed in seeds {
         assert!(std::panic::catch_unwind(|| story(seed)).is_ok(), "seed {seed} has failed");
@@ -245,6 +282,21 @@ fn one_restarted_lender_holds_up_no_dead_jobs_rerun_however_unequal_the_racks_ar
 }
 
 #[test]
+fn no_forgotten_lender_holds_up_a_dead_jobs_rerun() {
+    tell(a_death_and_lenders_that_never_return, QUICK_SEEDS);
+}
+
+#[test]
+fn a_lender_that_was_forgotten_by_mistake_counts_again_once_its_job_is_back() {
+    tell(an_operators_mistake_and_a_partition, QUICK_SEEDS);
+}
+
+#[test]
+fn a_job_that_was_cut_off_from_etcd_during_a_rolling_restart_runs_through_its_outage() {
+    tell(missed_restarts_and_then_an_outage_of_etcd, QUICK_SEEDS);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn many_seeds_keep_jobs_and_reruns_apart() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
@@ -256,6 +308,9 @@ fn many_seeds_keep_jobs_and_reruns_apart() {
         a_death_during_maintenance,
         a_forgotten_job_wakes_without_etcd,
         a_death_and_one_crash,
+        a_death_and_lenders_that_never_return,
+        an_operators_mistake_and_a_partition,
+        missed_restarts_and_then_an_outage_of_etcd,
     ] {
         tell(story, first..first + number("RERUNS_SEEDS", 100_000));
     }

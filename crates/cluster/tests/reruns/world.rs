@@ -308,6 +308,13 @@ impl World {
         }
     }
 
+    /// As `farside drain --forget` does. The operator may be wrong, so the lender is left as it is.
+    pub fn forget_lender(&mut self, host: usize) {
+        let member = &self.hosts[host].member;
+        self.etcd.notes.entry.as_mut().expect("it is listed").forget_witness(member.id);
+        self.etcd.roster.remove(&member.address);
+    }
+
     /// Ends all faults, and starts a lender on each host that is not retired.
     pub fn heal(&mut self) {
         (self.is_etcd_up, self.hesitation) = (true, 0);
@@ -422,6 +429,8 @@ impl World {
             self.speak_to_etcd();
         } else {
             self.job.is_in_doubt = true;
+            let known = self.known_lenders();
+            self.job.permit.follow_answering(&known, &[], self.now);
         }
         let is_running = self.is_job_running();
         let job = &mut self.job;
@@ -463,11 +472,15 @@ impl World {
         job.listed = members;
     }
 
-    fn ask_lenders(&mut self) {
-        // Its program hears of new lenders from the old ones.
+    /// The job's program hears of new lenders from the old ones.
+    fn known_lenders(&self) -> Vec<Member> {
         let running = self.hosts.iter().filter(|host| host.lender.is_some()).map(|host| &host.member);
         let new = running.filter(|member| !self.job.listed.contains(member));
-        let known = Vec::from_iter(self.job.listed.iter().chain(new).cloned());
+        self.job.listed.iter().chain(new).cloned().collect()
+    }
+
+    fn ask_lenders(&mut self) {
+        let known = self.known_lenders();
         self.job.asked_at = self.now;
         let plea = serde_json::to_string(&self.job.record).unwrap();
         for call in self.job.permit.calls(&known, self.now) {
@@ -498,7 +511,7 @@ impl World {
                     rerun.fence.order_again(self.now);
                 }
                 rerun.may_have_lost_its_order = false;
-                rerun.fence.read_entry(self.etcd.notes.entry.clone().expect("nobody deletes an entry"));
+                rerun.fence.read_entry(self.etcd.notes.entry.clone().expect("nobody deletes an entry"), self.now);
                 Step::Judge(looked_at)
             }
             Step::Judge(looked_at) => {

@@ -160,7 +160,7 @@ impl<'a> Fencing<'a> {
             self.directory.cancel_job(job, self.order)?;
         }
         if let Some(entry) = self.directory.entry(job)? {
-            self.fence.read_entry(entry);
+            self.fence.read_entry(entry, Instant::now());
         }
         Ok(())
     }

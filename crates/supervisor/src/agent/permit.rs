@@ -120,6 +120,12 @@ impl Permit {
         self.with(|permit| permit.follow(&members, &self.own_hosts, Instant::now()));
     }
 
+    /// Has the witnesses follow the lenders that answer, while the agent's own watch of etcd may be out of date.
+    pub fn follow_answering_lenders(&self) {
+        let known = self.audience.members();
+        self.with(|permit| permit.follow_answering(&known, &self.own_hosts, Instant::now()));
+    }
+
     /// What to ask etcd, with the job's entry as it is now.
     pub fn plea(&self) -> Plea {
         let record = JobRecord { activity: None, step: None, budget_answers: Vec::new(), ..self.listing.record() };

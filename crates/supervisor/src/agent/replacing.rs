@@ -159,7 +159,7 @@ impl Vigil {
                     Some(Fate::Forgotten) => _ = job_state.ending.decide(EXIT_UNREACHABLE, FORGOTTEN),
                     // Just after an outage, lenders that live may still be missing.
                     None if self.listing.lock().is_settled() => self.permit.follow_members(),
-                    None => {}
+                    None => self.permit.follow_answering_lenders(),
                 }
                 std::thread::sleep(VIGIL_PERIOD);
             }

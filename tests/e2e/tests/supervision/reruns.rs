@@ -186,6 +186,41 @@ fn a_rerun_takes_no_refusal_of_calls_for_a_witnesss_death() {
     rerun.finish().success();
 }
 
+#[test]
+fn a_dead_jobs_rerun_does_not_wait_for_witnesses_that_an_operator_has_forgotten() {
+    let cluster = Cluster::start(4, "64MiB");
+    let old = script(&cluster, &[NIGHTLY[0], NIGHTLY[1], ONLY_ONE_AGENT]);
+    signal(cluster.agents()[0], Signal::KILL);
+    drop(old);
+    (0..2).for_each(|lender| cluster.kill(lender));
+    let forget = |lender| {
+        let address = cluster.address(lender).to_string();
+        wait_until("its lease to lapse", || cluster.farside(&["drain", "--forget", &address]).finish().status == 0);
+    };
+    // Two witnesses of four could keep the job running.
+    (0..2).for_each(forget);
+    script(&cluster, &NIGHTLY).finish().success();
+}
+
+#[test]
+fn a_job_that_is_cut_off_from_etcd_names_new_witnesses_through_the_lenders() {
+    let mut cluster = Cluster::start(2, "384MiB");
+    let ((proxy, through_proxy), directory) = (cluster.etcd_proxy(), cluster.directory());
+    let mut ledger = Ledger::filled(&cluster, &[&through_proxy]);
+    let job = wait_for("its entry", || directory.jobs().ok()?.leased.pop()).id;
+    proxy.set_cut(true);
+    let mut new = Vec::new();
+    for old in 0..2 {
+        new.push(cluster.add_lender());
+        assert_eq!(cluster.stop(old), 0);
+    }
+    wait_until("the new lenders to be its witnesses", || {
+        let witnesses = directory.entry(job).ok().flatten().map(|entry| entry.witnesses).unwrap_or_default();
+        new.iter().all(|&lender| witnesses.iter().any(|witness| witness.address == cluster.address(lender)))
+    });
+    ledger.run(&["check"]);
+}
+
 /// The job wakes before its agent does, and has only to exit.
 #[test]
 fn a_job_that_was_replaced_while_it_was_frozen_and_out_of_reach_does_not_report_success() {
