@@ -40,9 +40,15 @@ impl Frames {
         for &bytes in page.as_chunks::<VECTOR_BYTES>().0 {
             (least, most) = (_mm256_min_epi32(least, transmute!(bytes)), _mm256_max_epi32(most, transmute!(bytes)));
         }
-        let (least, most): ([[i32; PLANES]; 2], [[i32; PLANES]; 2]) = (transmute!(least), transmute!(most));
-        let bases: [i32; PLANES] = std::array::from_fn(|plane| least[0][plane].min(least[1][plane]));
-        let spread = |plane: usize| most[0][plane].max(most[1][plane]).abs_diff(bases[plane]);
+        Self::spanning::<2>(transmute!(least), transmute!(most))
+    }
+
+    /// The frames that hold the least and the greatest words of each plane, in all `PARTS` of a vector.
+    #[inline(always)]
+    pub fn spanning<const PARTS: usize>(least: [[i32; PLANES]; PARTS], most: [[i32; PLANES]; PARTS]) -> Self {
+        let bases: [i32; PLANES] =
+            std::array::from_fn(|plane| least.iter().map(|part| part[plane]).fold(i32::MAX, i32::min));
+        let spread = |plane: usize| most.iter().map(|part| part[plane]).fold(i32::MIN, i32::max).abs_diff(bases[plane]);
         Self { bases, widths: std::array::from_fn(|plane| (32 - spread(plane).leading_zeros()).to_le_bytes()[0]) }
     }
 

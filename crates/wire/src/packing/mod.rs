@@ -10,6 +10,7 @@
 //! A frame's checksum is that of the unpacked data, so it covers the packing too.
 
 mod frame;
+mod wide;
 mod zeros;
 
 use crate::FrameError;
@@ -106,11 +107,27 @@ pub fn unpack_block(packed: &[u8], out: &mut [u8]) -> Result<Option<(usize, usiz
     let Some(body) = rest.get(..body_bytes) else { return Ok(None) };
     let data_bytes = match (method, out.first_chunk_mut()) {
         (FRAME, Some(page)) => frame::unpack(body, page, is_supported()).map(|()| PAGE_BYTES),
-        (ZEROS, Some(page)) => zeros::unpack(body, page).map(|()| PAGE_BYTES),
+        (ZEROS, Some(page)) => restore_zeros(body, page).map(|()| PAGE_BYTES),
         (VERBATIM, _) => out.get_mut(..body_bytes).map(|out| out.copy_from_slice(body)).map(|()| body_bytes),
         _ => None,
     };
     Ok(Some((PREFIX_BYTES + body_bytes, data_bytes.ok_or(FrameError::Malformed)?)))
+}
+
+/// `None` if the body is not that of a page without its zeros.
+fn restore_zeros(body: &[u8], page: &mut Page) -> Option<()> {
+    let (masks, kept) = body.split_first_chunk()?;
+    if !is_supported() {
+        return zeros::unpack_words(masks, kept, page);
+    }
+    // SAFETY: the processor has the features.
+    unsafe {
+        if wide::is_supported() {
+            wide::restore_zeros(masks, kept, page)
+        } else {
+            zeros::unpack_vectors(masks, kept, page)
+        }
+    }
 }
 
 fn check(low: u8, high: u8, method: u8) -> u8 {
@@ -120,7 +137,12 @@ fn check(low: u8, high: u8, method: u8) -> u8 {
 /// The method that leaves least of a page, and the length of its body.
 #[target_feature(enable = "avx2,popcnt")]
 fn measure(page: &Page) -> (Method, usize) {
-    let (frames, zeros_bytes) = (frame::Frames::of(page), zeros::packed_bytes(page));
+    let (frames, zeros_bytes) = if wide::is_supported() {
+        // SAFETY: the processor has the features.
+        unsafe { wide::survey(page) }
+    } else {
+        (frame::Frames::of(page), zeros::packed_bytes(page))
+    };
     match frames.packed_bytes() {
         frames_bytes if frames_bytes.min(zeros_bytes) > MAX_PACKED_PAGE_BYTES => (Method::Verbatim, PAGE_BYTES),
         frames_bytes if frames_bytes <= zeros_bytes => (Method::Frame(frames), frames_bytes),
@@ -134,6 +156,8 @@ fn shrink(page: &Page, body: &mut Page) -> Option<(u8, usize)> {
     match measure(page).0 {
         Method::Verbatim => None,
         Method::Frame(frames) => Some((FRAME, frames.pack(page, body))),
+        // SAFETY: the processor has the features.
+        Method::Zeros if wide::is_supported() => Some((ZEROS, unsafe { wide::drop_zeros(page, body) })),
         Method::Zeros => Some((ZEROS, zeros::pack(page, body))),
     }
 }

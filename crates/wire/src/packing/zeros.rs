@@ -13,15 +13,15 @@ use zerocopy::transmute;
 
 use super::{PAGE_BYTES, Page};
 
-const WORD_BYTES: usize = size_of::<u32>();
+pub(super) const WORD_BYTES: usize = size_of::<u32>();
 const VECTOR_BYTES: usize = size_of::<__m256i>();
 /// A vector's mask is a byte.
-const MASK_BYTES: usize = PAGE_BYTES / VECTOR_BYTES;
+pub(super) const MASK_BYTES: usize = PAGE_BYTES / VECTOR_BYTES;
 /// The vectors whose masks make up 64 bits.
 const GROUP_BYTES: usize = 8 * VECTOR_BYTES;
 
 type Vector = [u8; VECTOR_BYTES];
-type Masks = [u8; MASK_BYTES];
+pub(super) type Masks = [u8; MASK_BYTES];
 /// For each word of the result, the word that it is taken from. A negative one stands for a zero.
 type Order = [i8; VECTOR_BYTES / WORD_BYTES];
 
@@ -66,14 +66,8 @@ pub(super) fn pack(page: &Page, body: &mut Page) -> usize {
     end
 }
 
-/// `None` if the body is not one that [`pack`] makes.
-pub(super) fn unpack(body: &[u8], page: &mut Page) -> Option<()> {
-    let (masks, kept) = body.split_first_chunk()?;
-    // SAFETY: the processor has the features.
-    if super::is_supported() { unsafe { unpack_vectors(masks, kept, page) } } else { unpack_words(masks, kept, page) }
-}
-
-fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
+/// `None` unless `kept` has just one word for each bit of the masks.
+pub(super) fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
     let mut kept = kept.chunks(WORD_BYTES);
     for (at, word) in page.as_chunks_mut().0.iter_mut().enumerate() {
         *word = if masks[at / 8] >> (at % 8) & 1 == 1 { kept.next()?.try_into().ok()? } else { [0; WORD_BYTES] };
@@ -81,8 +75,9 @@ fn unpack_words(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
     kept.next().is_none().then_some(())
 }
 
+/// What [`unpack_words`] does, eight words at a time.
 #[target_feature(enable = "avx2,popcnt")]
-fn unpack_vectors(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
+pub(super) fn unpack_vectors(masks: &Masks, kept: &[u8], page: &mut Page) -> Option<()> {
     let count = |word: &[u8; 8]| u64::from_le_bytes(*word).count_ones() as usize;
     if WORD_BYTES * masks.as_chunks().0.iter().map(count).sum::<usize>() != kept.len() {
         return None;
