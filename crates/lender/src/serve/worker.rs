@@ -499,8 +499,10 @@ impl Worker {
             .fold(self.sweep_at, Instant::min)
             .saturating_duration_since(self.now);
         if sleep.is_zero() || sleep < SHORTEST_SLEEP.min(self.tempo.poll_after_request) {
-            // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work.
-            return if sleep.is_zero() || self.polling.pass_a_moment(self.now) { Duration::ZERO } else { sleep };
+            // Only an injected latency or a limited link makes such waits. Another lender on this core may have real work. But to
+            // yield for each reply's latency would double the switches, and hold the reply for that lender's whole turn.
+            let is_for_one_reply = sleep <= 2 * self.state.config.latency;
+            return if is_for_one_reply || self.polling.pass_a_moment(self.now) { Duration::ZERO } else { sleep };
         }
         if self.state.pool.scrub_one() {
             return Duration::ZERO;
