@@ -334,9 +334,25 @@ impl<'a> Body<'a> {
                 let row_reach = self.fields.map_or(width, |fields| fields.reach_bytes() as u64);
                 offset + last * u64::from(shape.stride) + row_reach
             }
-            Pattern::Elements => u64::from(self.offsets.iter().fold(0, |max, offset| offset.get().max(max))) + width,
+            Pattern::Elements => u64::from(greatest(self.offsets)) + width,
         }
     }
+}
+
+/// The greatest offset, or zero. The oldest processors have no instruction for that, and without it this took a tenth of a gather's time.
+fn greatest(offsets: &[U32]) -> u32 {
+    #[inline(always)]
+    fn plainly(offsets: &[U32]) -> u32 {
+        offsets.iter().fold(0, |max, offset| offset.get().max(max))
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn by_vectors(offsets: &[U32]) -> u32 {
+        plainly(offsets)
+    }
+
+    // SAFETY: the processor has the feature.
+    if is_x86_feature_detected!("avx2") { unsafe { by_vectors(offsets) } } else { plainly(offsets) }
 }
 
 /// What became of a request.

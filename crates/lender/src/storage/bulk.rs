@@ -16,12 +16,19 @@ const AHEAD_BYTES: usize = 2 << 10;
 
 pub(crate) type Line = [__m128i; LINE_BYTES / size_of::<__m128i>()];
 
+/// Asks for the line at `address`, which need not be valid, in the first-level cache.
+#[inline(always)]
+pub(crate) fn prefetch_near(address: *const u8) {
+    // SAFETY: a prefetch never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+}
+
 /// Fills `out` from a slab.
 ///
 /// # Safety
 /// `from` is valid for as many bytes.
 pub(crate) unsafe fn load(from: *const u8, out: &mut [u8]) {
-    // SAFETY: as the caller promises; and a prefetch never faults.
+    // SAFETY: as the caller promises.
     unsafe {
         if out.len() < LEAST_BYTES {
             return copy_nonoverlapping(from, out.as_mut_ptr(), out.len());
@@ -29,7 +36,7 @@ pub(crate) unsafe fn load(from: *const u8, out: &mut [u8]) {
         let (lines, rest) = out.as_chunks_mut::<LINE_BYTES>();
         for (index, line) in lines.iter_mut().enumerate() {
             let from = from.add(index * LINE_BYTES);
-            _mm_prefetch::<_MM_HINT_T0>(from.wrapping_add(AHEAD_BYTES).cast());
+            prefetch_near(from.wrapping_add(AHEAD_BYTES));
             *line = from.cast::<[u8; LINE_BYTES]>().read();
             // Or the compiler would turn the loop back into a call.
             std::arch::asm!("", options(nostack, preserves_flags));

@@ -24,16 +24,22 @@ const BLOCK_ROWS: usize = 16;
 /// How many rows ahead a strided loop prefetches.
 const ROWS_AHEAD: usize = 128;
 
-/// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common.
+/// Calls an `#[inline(always)]` function with its first argument, a width, as a constant where that is common. Neighbouring fields
+/// are read as one, so any part of a word is. Otherwise each copy is a call.
 macro_rules! by_width {
     ($function:ident($width:expr $(, $argument:expr)*)) => {
         match $width {
             1 => $function(1 $(, $argument)*),
             2 => $function(2 $(, $argument)*),
+            3 => $function(3 $(, $argument)*),
             4 => $function(4 $(, $argument)*),
+            5 => $function(5 $(, $argument)*),
+            6 => $function(6 $(, $argument)*),
+            7 => $function(7 $(, $argument)*),
             8 => $function(8 $(, $argument)*),
             12 => $function(12 $(, $argument)*),
             16 => $function(16 $(, $argument)*),
+            24 => $function(24 $(, $argument)*),
             32 => $function(32 $(, $argument)*),
             64 => $function(64 $(, $argument)*),
             width => $function(width $(, $argument)*),

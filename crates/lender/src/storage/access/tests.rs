@@ -129,6 +129,36 @@ fn hinted_records_arrive_in_columns_and_a_late_hint_changes_nothing() {
 }
 
 #[test]
+fn long_scatters_of_narrow_elements_land_in_columns_in_their_order() {
+    let (region, mut rng) = (region(), fastrand::Rng::with_seed(1));
+    (0..UNITS).for_each(|unit| region.layouts.expect_scans(unit * UNIT_BYTES, 128));
+    let (mut model, count) = (vec![0; BYTES], 700);
+    // So close together that many overlap.
+    let own = UNIT_BYTES - 2000..UNIT_BYTES + 2000;
+    for width in 1..=8 {
+        let starts: Vec<_> = (0..count).map(|_| rng.usize(own.start..own.end - width)).collect();
+        let offsets: Vec<_> = starts.iter().map(|&start| U32::new(narrow(start))).collect();
+        let mut data = vec![0; count * width];
+        rng.fill(&mut data);
+        let shape = Shape { pattern: Pattern::Elements, width: narrow(width), ..Shape::range(true, 0, narrow(count)) };
+        let body = Body { fields: None, parts: &[], offsets: &offsets, data: &data, mask: None };
+        for items in [0..300, 300..count] {
+            let access = Access::new(&region, &shape, &body, items).unwrap();
+            assert!(!access.is_plain);
+            access.write();
+        }
+        for (&start, element) in starts.iter().zip(data.chunks(width)) {
+            model[start..][..width].copy_from_slice(element);
+        }
+
+        let (shape, mut reply) = (Shape::range(false, narrow(own.start), narrow(own.len())), vec![0; own.len()]);
+        let body = Body { offsets: &[], data: &[], ..body };
+        Access::new(&region, &shape, &body, 0..own.len()).unwrap().read(&mut reply);
+        assert!(reply == model[own.clone()], "{width}");
+    }
+}
+
+#[test]
 fn fields_of_short_rows_are_read_whole() {
     let (region, rng) = (region(), fastrand::Rng::with_seed(1));
     let mut trial = Trial { region: &region, own: 0..20_000, model: vec![0; BYTES], rng, pieces: [0; 2] };

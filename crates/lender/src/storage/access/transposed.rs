@@ -12,11 +12,20 @@ use super::{Access, ELEMENTS_AHEAD, is_set, prefetch, store_masked};
 use crate::storage::bulk::{self, LINE_BYTES};
 use crate::storage::layout::{COLUMN_BYTES, Layout, TILE_RECORDS, UNIT_BYTES, WORD_BYTES};
 
+/// How many blocks ahead a scan prefetches its column.
+const BLOCKS_AHEAD: usize = 2;
+/// It asks for the first line of a column earlier still, as that one takes longest.
+const BLOCK_STARTS_AHEAD: usize = 8;
+/// The lines of so many elements stay in the first-level cache.
+const SCATTER_BATCH: usize = 256;
+
 /// One word's part of a field, in some consecutive rows.
 struct Run {
     /// Where it lies in the first of those rows, and how far on in each next one.
     place: *mut u8,
     pitch: usize,
+    /// How much further on it lies in the next block. The processor cannot guess that the column goes on there.
+    block_bytes: usize,
     rows: Range<usize>,
     /// Which bytes of the field it is.
     part: Range<usize>,
@@ -77,12 +86,14 @@ impl Access<'_> {
                 for field in self.fields() {
                     let width = usize::from(field.width);
                     let column = columns.split_off_mut(..count as usize * width).expect("the reply has every column");
-                    self.for_each_run(field.offset.into(), width, |Run { place, pitch, rows, part }| {
+                    self.for_each_run(field.offset.into(), width, |Run { place, pitch, block_bytes, rows, part }| {
                         let into = column[rows.start * width..rows.end * width][part.start..].as_mut_ptr();
                         // SAFETY: as above; and each of the rows has a whole field in the column.
                         unsafe {
                             if (pitch, part.len()) == (WORD_BYTES, width) {
-                                by_width!(copy_column(width, place, into, rows.len()))
+                                by_width!(load_whole_fields(width, place, block_bytes, into, rows.len()))
+                            } else if pitch == WORD_BYTES {
+                                by_width!(load_column(part.len(), place, block_bytes, (into, width), rows.len()))
                             } else {
                                 by_width!(copy_strided(part.len(), (place, pitch), (into, width), rows.len()))
                             }
@@ -128,17 +139,17 @@ impl Access<'_> {
                 bulk::fence();
             }
             Pattern::Elements => {
-                for (index, offset) in self.elements() {
-                    let bytes = index * width..(index + 1) * width;
-                    if mask.is_none() && offset % WORD_BYTES + width <= WORD_BYTES {
-                        // SAFETY: as above; and the element lies in one word.
-                        unsafe { by_width!(copy(width, data[bytes].as_ptr(), self.place(offset))) };
-                    } else {
-                        store(offset, bytes, mask);
-                    }
+                let store_parts = |index: usize, offset| store(offset, index * width..(index + 1) * width, mask);
+                if mask.is_none() && width <= WORD_BYTES {
+                    // SAFETY: as the caller promises.
+                    unsafe { by_width!(scatter_words(width, self, store_parts)) };
+                } else {
+                    self.elements().for_each(|(index, offset)| store_parts(index, offset));
                 }
             }
-            Pattern::Rows => self.for_each_run(0, width, |Run { place, pitch, rows, part }| {
+            Pattern::Rows => self.for_each_run(0, width, |Run { place, pitch, block_bytes, rows, part }| {
+                let next_block = place.wrapping_add(block_bytes);
+                (0..rows.len() * WORD_BYTES).step_by(LINE_BYTES).for_each(|at| prefetch(next_block.wrapping_add(at)));
                 for (index, row) in rows.enumerate().filter(|&(_, row)| mask.is_none_or(|mask| is_set(mask, row))) {
                     let from = &data[row * width..][part.clone()];
                     // SAFETY: as above.
@@ -195,7 +206,13 @@ impl Access<'_> {
         if layout.record_bytes() != stride || width > stride || first / UNIT_BYTES != last / UNIT_BYTES {
             for row in self.items.clone() {
                 for part in parts(offset_of(row), width) {
-                    visit(Run { place: self.place(offset_of(row) + part.start), pitch: 0, rows: row..row + 1, part });
+                    visit(Run {
+                        place: self.place(offset_of(row) + part.start),
+                        pitch: 0,
+                        block_bytes: 0,
+                        rows: row..row + 1,
+                        part,
+                    });
                 }
             }
             return;
@@ -206,11 +223,36 @@ impl Access<'_> {
                 let (place, moved_rows) = layout.column(offset_of(row) + part.start);
                 let (place, pitch) = (self.slab.wrapping_add(place), moved_rows.map_or(stride, |_| WORD_BYTES));
                 let rows = row..moved_rows.map_or(self.items.end, |rows| self.items.end.min(row + rows));
-                // The processor cannot guess that the column goes on in the next block.
-                let next_block = place.wrapping_add(layout.block_bytes());
-                (0..rows.len() * WORD_BYTES).step_by(LINE_BYTES).for_each(|at| prefetch(next_block.wrapping_add(at)));
                 row = rows.end;
-                visit(Run { place, pitch, rows, part: part.clone() });
+                visit(Run { place, pitch, block_bytes: layout.block_bytes(), rows, part: part.clone() });
+            }
+        }
+    }
+}
+
+/// Stores elements that are no wider than a word. It leaves those that cross one to `store_parts`, which gets their index and offset.
+///
+/// The places of a batch are worked out, and asked for, before any is stored to.
+///
+/// # Safety
+/// As for [`Access::write_transposed`]. The request has no mask, and its elements have this width.
+#[inline(always)]
+unsafe fn scatter_words(width: usize, access: &Access<'_>, store_parts: impl Fn(usize, usize)) {
+    let (offsets, data) = (&access.body.offsets[..access.items.end], access.body.data);
+    let mut places = [access.slab; SCATTER_BATCH];
+    for first in access.items.clone().step_by(SCATTER_BATCH) {
+        let batch = &offsets[first..offsets.len().min(first + SCATTER_BATCH)];
+        for (place, offset) in places.iter_mut().zip(batch) {
+            *place = access.place(offset.get() as usize);
+            prefetch(*place);
+        }
+        let elements = data[first * width..].chunks_exact(width);
+        for (index, ((&place, offset), element)) in (first..).zip(places.iter().zip(batch).zip(elements)) {
+            if place.addr() % WORD_BYTES + width <= WORD_BYTES {
+                // SAFETY: `new` checked that the element lies in the region, and it lies in one word.
+                unsafe { copy(width, element.as_ptr(), place) };
+            } else {
+                store_parts(index, offset.get() as usize);
             }
         }
     }
@@ -261,14 +303,33 @@ unsafe fn copy(width: usize, from: *const u8, into: *mut u8) {
     unsafe { copy_nonoverlapping(from, into, width) };
 }
 
-/// The usual case of [`copy_strided`], whose constant steps let the compiler use vectors.
+/// The usual case of [`load_column`], whose constant steps let the compiler use vectors.
 ///
 /// # Safety
 /// Likewise.
 #[inline(always)]
-unsafe fn copy_column(width: usize, from: *mut u8, into: *mut u8, count: usize) {
+unsafe fn load_whole_fields(width: usize, from: *mut u8, block_bytes: usize, into: *mut u8, count: usize) {
     // SAFETY: as the caller promises.
-    unsafe { copy_strided(width, (from, WORD_BYTES), (into, width), count) };
+    unsafe { load_column(width, from, block_bytes, (into, width), count) };
+}
+
+/// Copies a part of each of `count` words of one block's column. With each line it asks for one of a later block.
+///
+/// # Safety
+/// As for [`copy_strided`].
+#[inline(always)]
+unsafe fn load_column(width: usize, from: *mut u8, block_bytes: usize, (into, pitch): (*mut u8, usize), count: usize) {
+    prefetch(from.wrapping_add(BLOCK_STARTS_AHEAD * block_bytes));
+    let (mut from, mut into) = (from, into);
+    // SAFETY: as the caller promises.
+    unsafe {
+        for _ in 0..count / TILE_RECORDS {
+            bulk::prefetch_near(from.wrapping_add(BLOCKS_AHEAD * block_bytes));
+            copy_strided(width, (from, WORD_BYTES), (into, pitch), TILE_RECORDS);
+            (from, into) = (from.wrapping_add(LINE_BYTES), into.wrapping_add(TILE_RECORDS * pitch));
+        }
+        copy_strided(width, (from, WORD_BYTES), (into, pitch), count % TILE_RECORDS);
+    }
 }
 
 /// # Safety
