@@ -27,6 +27,7 @@ use farside_governor::line::LinePolicy;
 use farside_governor::paging::ages::{Heat, Run, Runs};
 use farside_governor::paging::extents::Extents;
 use farside_governor::paging::ghosts::Ghosts;
+use farside_governor::paging::sweeps::Trial;
 use farside_governor::paging::victims::{QueueEntry, Rank};
 use farside_store::Unreachable;
 use farside_store::lanes::Ticket;
@@ -73,13 +74,15 @@ pub(crate) struct Record {
     pub incoming: PageSet,
     pub extents: Extents,
     pub ghosts: Ghosts,
+    /// It ends with the line's last mapped page, if not before.
+    pub trial: Option<Trial>,
     demand: Demand,
     /// See [`zeros`].
     zeros: PageSet,
     /// A loop has asked for it since it was last fetched.
     pub is_hinted: bool,
     holes: Option<Box<PageSet>>,
-    /// A checksum of its bytes, while it is clean or staged. A clean line always has one.
+    /// A checksum of its bytes, while it is clean or staged. A clean line has one, unless it is a [protected copy](protected_copies).
     fingerprint: Option<u64>,
     /// Its bytes, while it is staged or being written back.
     pub frame: Option<Frame>,
@@ -445,6 +448,7 @@ impl LineGuard<'_> {
             (self.extents, self.ghosts) = Default::default();
         }
         self.is_small &= next.state != State::Vacant;
+        self.trial.take_if(|_| !matches!(next.state, State::CleanPages | State::DirtyPages));
         if !matches!(next.state, State::Clean | State::Dirty | State::DirtyPages) {
             self.stop_keeping_small();
         }

@@ -19,6 +19,7 @@ pub mod fetch;
 pub mod files;
 pub mod ghosts;
 mod page_set;
+pub mod sweeps;
 pub mod victims;
 
 pub use page_set::{LINE_PAGES, PageSet};

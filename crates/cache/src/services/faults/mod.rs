@@ -3,6 +3,7 @@
 //! Each handler thread serves one fault at a time on its own lane, and there are more handlers than cores, so the
 //! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
 
+mod approach;
 mod runs;
 mod sweeps;
 
@@ -16,9 +17,11 @@ use farside_governor::line::Progress;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Look;
 use farside_governor::paging::fetch::{self, Direction, Habits, Repeats};
+use farside_governor::paging::sweeps::Credit;
 use farside_store::lanes::{Lanes, MAX_HANDLERS};
 use farside_transport::Spinner;
 
+use self::approach::Approach;
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet};
 use crate::budget::Budget;
 use crate::config::Config;
@@ -32,11 +35,9 @@ use crate::stats::{Counter, Counters};
 use crate::sys::{self, Fault, Userfault};
 use crate::table::{Home, Table};
 
-/// A stream over lines that come whole anyway may skip this many pages at their edge.
-const EDGE_PAGES: usize = 16;
 /// How long a handler looks out for the next fault before it sleeps. Being woken costs a third of a page fault.
 const POLL_TIME: Duration = Duration::from_micros(200);
-/// Threads whose ids differ by a multiple of this share their [`Habits`].
+/// Threads whose ids differ by a multiple of this share their [`Habits`] and [`Credit`].
 const THREAD_SLOTS: usize = 256;
 
 /// What the handler threads share.
@@ -44,6 +45,7 @@ pub(crate) struct Faults {
     /// Faults that were part of no stream: the clock by which lines count as dense.
     lone_faults: AtomicU64,
     habits: [Habits; THREAD_SLOTS],
+    credits: [Credit; THREAD_SLOTS],
     repeats: Repeats,
     ahead: sweeps::LinesAhead,
     handlers: usize,
@@ -67,6 +69,7 @@ impl Faults {
         Ok(Self {
             lone_faults: AtomicU64::new(0),
             habits: std::array::from_fn(|_| Habits::default()),
+            credits: std::array::from_fn(|_| Credit::default()),
             repeats: Repeats::default(),
             ahead: sweeps::LinesAhead::new()?,
             handlers: (2 * cores).min(config.budget_bytes / (3 * LINE_BYTES)).clamp(4, MAX_HANDLERS),
@@ -149,18 +152,7 @@ struct Access {
     intent: Intent,
     missing: bool,
     habits: &'static Habits,
-    /// A stream that has come this far gets whole lines.
-    sweep_pages: usize,
-    /// The way that it seems to be entering its line, and how many pages in a row are mapped behind it.
-    approach: Option<(Direction, usize)>,
-}
-
-impl Access {
-    /// The way that a long stream is going, if the fault is one's first in this line.
-    fn stream(&self, slack: usize) -> Option<Direction> {
-        let (direction, history) = self.approach?;
-        (Direction::entering_at(self.page, slack).is_some() && history >= self.sweep_pages).then_some(direction)
-    }
+    approach: Approach,
 }
 
 impl Handler {
@@ -181,14 +173,15 @@ impl Handler {
         }
         // With room to spare nothing will be written back, so tracking writes to fresh memory is a waste.
         let is_fresh = faults.budget.fits_locally() && faults.table.home(fault.address) == Home::Zero;
+        let slot = fault.thread_id as usize % THREAD_SLOTS;
+        let (habits, credit) = (&faults.habits[slot], &faults.credits[slot]);
         let access = Access {
-            sweep_pages: faults.sweep_pages(),
             line,
             page,
             intent: if fault.write || is_fresh { Intent::Write } else { Intent::Read },
             missing: fault.missing,
-            habits: &faults.habits[fault.thread_id as usize % THREAD_SLOTS],
-            approach: Direction::entering_at(page, EDGE_PAGES).map(|way| (way, faults.history(line, way))),
+            habits,
+            approach: if fault.missing { faults.approach(line, page, credit) } else { Approach::Stream { pages: 0 } },
         };
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
@@ -199,7 +192,7 @@ impl Handler {
             self.to_wake = PageSet::ALL;
         }
         self.wake_for_pieces(line);
-        if let Some(direction) = access.stream(EDGE_PAGES).filter(|_| is_whole && access.missing) {
+        if let Some(direction) = access.approach.sweep().filter(|_| is_whole) {
             faults.repeats.note_swept_line(faults.budget.capacity_bytes() / PAGE_BYTES);
             faults.want_lines_ahead(&access, direction, was_ready);
         }
@@ -322,7 +315,7 @@ impl Handler {
             || line.policy.is_table
             || line.holds + line.waiters > 0
             || line.is_pinned()
-            || access.stream(0).is_some();
+            || access.approach.wants_whole_line();
         (is_spare || line.state() == State::WritingLine) && !is_wanted_whole && !self.faults.budget.fits_locally()
     }
 
@@ -337,7 +330,10 @@ impl Handler {
         }
         let job = faults.progress();
         // One of many cursors may stand at the edge of a line, and the others would have to leave it.
-        let is_stream = access.stream(0).is_some() && !line.has_spare() && line.state() != State::DirtyPages;
+        let is_stream = match access.approach {
+            Approach::Proved(_) => true,
+            other => other.wants_whole_line() && !line.has_spare() && line.state() != State::DirtyPages,
+        };
         let is_wanted =
             is_stream || line.policy.is_table || line.holds > 0 && !line.was_evicted_in_use || line.is_pinned();
         let is_due = line.policy.may_fetch_whole(line.pages().mapped.bytes() / PAGE_BYTES, job);

@@ -14,7 +14,7 @@ use farside_governor::paging::fetch::{Direction, Fetch, MAX_PIECE_PAGES, Miss, n
 use farside_store::lanes::{LaneGuard, Ticket};
 use farside_store::{Class, Op};
 
-use super::{Access, Handler};
+use super::{Access, Approach, Handler};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, page_range};
 use crate::lines::LineGuard;
 use crate::protocol::Intent;
@@ -56,13 +56,15 @@ impl Handler {
     /// Maps the page and perhaps its neighbours. Returns false if the line changed meanwhile.
     pub(super) fn fetch_pages(&mut self, mut line: LineGuard, access: &Access) -> bool {
         let (faults, page) = (self.faults, access.page);
-        let miss = self.miss(&line, page, access.approach.map_or(0, |(_, history)| history));
+        let miss = self.miss(&line, page, access.approach.outside_pages());
         let frames = faults.budget.capacity_bytes() / LINE_BYTES;
         let is_dense = |lead| line.policy.is_dense_after(faults.lone_faults.fetch_add(1, Relaxed), frames, lead);
-        let Fetch { pages, is_table, goes_on } = match miss.fetch(access.habits, &faults.repeats, is_dense) {
-            fetch if fetch.pages.len() > 1 && faults.evictor.is_cramped() => Fetch::only(page..page + 1),
-            fetch => fetch,
+        let fetch = match access.approach {
+            Approach::OnTrial => Fetch::only(page..page + 1),
+            _ => miss.fetch(access.habits, &faults.repeats, is_dense),
         };
+        let is_cramped = fetch.pages.len() > 1 && faults.evictor.is_cramped();
+        let Fetch { pages, is_table, goes_on } = if is_cramped { Fetch::only(page..page + 1) } else { fetch };
         if is_table && !std::mem::replace(&mut line.policy.is_table, true) {
             return false;
         }
@@ -89,6 +91,7 @@ impl Handler {
         let Some(line) = self.faults.lines.line_at(next.start()) else { return };
         let is_plain = line.machine().may_fetch_pages() && line.holds + line.waiters == 0 && !line.is_ceded();
         if is_plain
+            && line.trial.is_none()
             && line.place().object == order.place.object
             && line.extents.look(0) == look
             && !line.blank_pages().contains(0)
