@@ -25,7 +25,8 @@
 //!   reach. What is then sent cannot change, and nothing maps those bytes again before both lenders have them.
 //! - The exception is a line that is mapped clean: the kernel moves it in writable, and only then protects it. A thread
 //!   may write in between, or hand a page to a device that writes at any later time. So a clean line is believed only
-//!   when it has been moved out again, which no such page can be, and its fingerprint has not changed.
+//!   when it has been moved out again, which no such page can be, and its fingerprint has not changed. A line that came by
+//!   `MapCopy` was never writable, so it is believed, and is simply dropped.
 //! - A drain writes straight to the lenders. It drops every local copy, and none is made until the drain has completed.
 //! - Pages are fetched without a state of their own, so that faults in one line overlap. They are mapped only if the
 //!   line's *epoch* has stood since before the fetch, and it moves whenever the lenders' bytes may start to change.
@@ -116,6 +117,8 @@ pub enum Event {
     Zeroed,
     /// Its frame is mapped.
     Map(Intent),
+    /// A copy of its frame is mapped for reading.
+    MapCopy,
     /// Pages that were requested in the given epoch, and were not being written back, have arrived.
     MapPages(Intent, u32),
     /// A thread wants to write to mapped bytes.
@@ -180,6 +183,8 @@ pub enum Effect {
     MoveIn,
     /// Take the frame's fingerprint, and then `MoveIn`.
     MoveInChecked,
+    /// Map a copy of the frame, atomically write-protected, and give the frame up.
+    CopyFrameIn,
     /// Write-protect the line.
     Protect,
     /// If the fingerprint has changed, fail, and turn the event into a `Write`.
@@ -208,6 +213,8 @@ pub struct Line {
     pub backing: Backing,
     /// Some pages read as zeros, whatever the lenders hold of them.
     pub has_holes: bool,
+    /// It is mapped whole, and has been write-protected from the start.
+    pub is_protected_copy: bool,
     /// Its write-back is in flight, from its frame.
     pub is_writing: bool,
     /// Drains and snapshots in flight.
@@ -245,7 +252,7 @@ impl Line {
         use Effect::*;
         use State::*;
 
-        let to = |state| Self { state, ..self };
+        let to = |state| Self { state, is_protected_copy: false, ..self };
         let new_epoch = |line: Self| Self { epoch: line.epoch.wrapping_add(1), ..line };
         let draining = |state| new_epoch(Self { backing: Backing::Stored, drains: self.drains + 1, ..to(state) });
         let writing = |state| new_epoch(Self { is_writing: true, ..to(state) });
@@ -264,7 +271,8 @@ impl Line {
             (Absent, Event::Zeroed) if !stored => (to(Staged), &[Publish]),
             (Staged, Event::Map(Intent::Read)) => (to(Clean), &[Publish, Bump, MoveInChecked, Protect]),
             (Staged, Event::Map(Intent::Write)) => (to(Dirty), &[Publish, Bump, MoveIn]),
-            (Clean, Event::Audit) => (self, &[Verify]),
+            (Staged, Event::MapCopy) => (Self { is_protected_copy: true, ..to(Clean) }, &[Publish, Bump, CopyFrameIn]),
+            (Clean, Event::Audit) if !self.is_protected_copy => (self, &[Verify]),
             (Clean, Event::Write) => (to(Dirty), &[Publish, Unprotect]),
 
             (_, Event::MapPages(_, epoch)) if epoch != self.epoch || !self.may_fetch_pages() => return None,
@@ -277,6 +285,7 @@ impl Line {
             (DirtyPages, Event::Write) => (self, &[Unprotect]),
 
             (Staged, Event::Evict) => (to(Absent), &[DropFrame, Publish]),
+            (Clean, Event::Evict) if self.is_protected_copy => (to(Absent), &[Unmap, DropFrame, Publish]),
             (Clean, Event::Evict) => (to(Staged), &[MoveOutClean, Publish]),
             (CleanPages, Event::Evict) => (to(if self.is_writing { WritingPages } else { Absent }), &[Unmap, Publish]),
             (CleanPages | DirtyPages, Event::DropPages) => (self, &[Unmap, Publish]),

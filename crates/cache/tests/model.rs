@@ -118,6 +118,8 @@ enum Mistake {
     IgnoreFingerprints,
     /// Checks the fingerprint just after the protection, and not when the line leaves.
     VerifyEarly,
+    /// Drops a line that was moved in, as if it had been protected from the start.
+    TrustMovedLines,
     IgnorePins,
     IgnoreRecallEpochs,
     AdmitBeforeBump,
@@ -140,6 +142,7 @@ impl Protocol {
         match (self.0, &mut event) {
             (Some(Mistake::IgnoreEpochs), Event::MapPages(_, epoch)) => *epoch = line.epoch,
             (Some(Mistake::IgnoreRecallEpochs), Event::Recalled(epoch)) => *epoch = line.epoch,
+            (Some(Mistake::TrustMovedLines), Event::Evict) => line.is_protected_copy = line.state == State::Clean,
             (Some(Mistake::IgnorePins), Event::Fetch) => line.drains = 0,
             (Some(Mistake::DrainIntoHoles), Event::BeginDrain) => line.has_holes = false,
             (Some(Mistake::ForgetWriting), Event::BeginDrain | Event::Snapshot) => line.is_writing = false,
@@ -192,6 +195,7 @@ impl World {
         when(is_whole, Event::Write, None);
         when(self.line.has_holes && self.holes == [false; PAGES], Event::Filled, None);
         when(true, Event::FetchFailed, None);
+        when(true, Event::MapCopy, None);
         when(true, Event::Hollow, None);
         when(true, Event::Share, None);
         when(true, Event::Recall, None);
@@ -270,6 +274,10 @@ impl World {
                 self.fingerprint = self.frame.map(Option::unwrap_or_default);
                 self.move_in();
             }
+            Effect::CopyFrameIn => {
+                self.mapped = self.frame.map(|value| value.map(|value| Mapping { value, writable: false }));
+                self.frame = [None; PAGES];
+            }
             Effect::Protect => self.mapped.iter_mut().flatten().for_each(|mapping| mapping.writable = false),
             Effect::Verify => {}
             Effect::CopyIn(intent) => {
@@ -347,7 +355,8 @@ impl World {
     }
 
     fn has_slipped(&self) -> bool {
-        self.line.state == State::Clean && self.transition.is_none() && self.values() != self.fingerprint
+        let has_fingerprint = self.line.state == State::Clean && !self.line.is_protected_copy;
+        has_fingerprint && self.transition.is_none() && self.values() != self.fingerprint
     }
 
     fn is_freeing(&self) -> bool {
@@ -577,6 +586,7 @@ fn the_check_finds_each_mistake() {
         Mistake::BumpBeforePublish,
         Mistake::IgnoreFingerprints,
         Mistake::VerifyEarly,
+        Mistake::TrustMovedLines,
         Mistake::IgnoreEpochs,
         Mistake::IgnorePins,
         Mistake::IgnoreRecallEpochs,

@@ -329,10 +329,15 @@ impl Budget {
     /// Takes back a full frame, with its charge, for the next line to use.
     pub fn recycle(&self, frame: Frame) {
         if self.is_recycling() {
-            self.ledger.lock().pool.push(Frame::at(frame.start, false));
+            self.pool(frame);
         } else {
             self.release(frame, LINE_BYTES);
         }
+    }
+
+    /// Like [`Self::recycle`], for a frame to which the kernel cannot refer.
+    pub fn pool(&self, frame: Frame) {
+        self.ledger.lock().pool.push(Frame::at(frame.start, false));
     }
 
     pub fn is_recycling(&self) -> bool {

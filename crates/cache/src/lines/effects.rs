@@ -28,6 +28,9 @@ impl LineGuard<'_> {
 
     /// Of a split line only the `wanted` pages move, and the frame stays if it holds others.
     pub(super) fn move_in(&mut self, wanted: PageSet, heat: Heat) {
+        if self.comes_by_copy() {
+            return self.copy_frame_in(Intent::Write);
+        }
         let frame = self.frame.take().expect("the line is in a frame");
         let split = self.record.pages.as_mut().map(|split| {
             let pages = split.writing.within(&wanted);
@@ -188,6 +191,11 @@ impl LineGuard<'_> {
         if self.is_ceded() {
             // SAFETY: the line's bytes are dead.
             return unsafe { sys::drop_pages(&self.id.range()) };
+        }
+        if self.line.is_protected_copy {
+            // SAFETY: the line's bytes are dead, or the lenders have them.
+            unsafe { sys::drop_pages(&self.id.range()) };
+            return self.lines.budget.refund(LINE_BYTES);
         }
         let (lines, mut frame) = (self.lines, self.slot());
         // SAFETY: the slot is empty, and the line's bytes are dead.

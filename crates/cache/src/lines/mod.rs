@@ -9,6 +9,7 @@ pub mod history;
 pub mod holes;
 mod moves;
 pub mod passthrough;
+mod protected_copies;
 pub mod references;
 mod runs;
 mod shortfall;
@@ -327,7 +328,8 @@ impl LineGuard<'_> {
         match (self.state(), intent) {
             (State::Staged, _) => {
                 self.end_prefetch(Counter::PrefetchUsed);
-                self.fire(Event::Map(intent))
+                let as_copy = intent == Intent::Read && self.suits_protected_copy();
+                self.fire(if as_copy { Event::MapCopy } else { Event::Map(intent) })
             }
             (State::Clean, Intent::Write) => self.fire(Event::Write),
             (state, _) => matches!(state, State::Clean | State::Dirty),
@@ -374,6 +376,9 @@ impl LineGuard<'_> {
         if matches!(event, Event::Evict | Event::BeginDrain) {
             self.dirty_pages_that_devices_may_read();
         }
+        if matches!(event, Event::Evict | Event::Audit) {
+            self.dirty_protected_copy_if_in_doubt();
+        }
         let Some((next, effects)) = self.line.on(event) else { return false };
         let (lines, start) = (self.lines, self.id.start());
         let protect =
@@ -409,6 +414,7 @@ impl LineGuard<'_> {
                     self.take_fingerprint();
                     self.move_in(pages, heat);
                 }
+                Effect::CopyFrameIn => self.copy_frame_in(Intent::Read),
                 Effect::Protect => protect(true),
                 Effect::Verify | Effect::MoveOutClean => {
                     if !(if effect == Effect::Verify { self.verify() } else { self.move_out_clean() }) {
@@ -517,6 +523,10 @@ impl LineGuard<'_> {
     /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
     /// nothing in flight, and the program knows neither address at the moment. Both have [left a version](Self::leave_version).
     pub fn relocate(&mut self, to: &mut Self) {
+        // It is writable for a moment at its new address.
+        if self.line.is_protected_copy {
+            self.must(Event::Write);
+        }
         let line = self.line;
         assert!(matches!(line.state, State::Absent | State::Staged | State::Clean | State::Dirty) && line.drains == 0);
         self.drop_spare();

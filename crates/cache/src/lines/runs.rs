@@ -17,7 +17,7 @@ impl LineGuard<'_> {
         if self.record.pages.is_some() && self.is_plain() { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }
     }
 
-    fn is_plain(&self) -> bool {
+    pub(super) fn is_plain(&self) -> bool {
         self.wires == 0 && !self.lines.has_devices.load(SeqCst) && self.lines.restrictions.is_plain(&self.id.range())
     }
 

@@ -122,6 +122,10 @@ impl Pager {
         if !matches!(state, State::Clean | State::Dirty) || std::mem::replace(&mut line.was_retired, true) {
             return;
         }
+        // It would leave no spare, so it stays mapped, as the first to go.
+        if line.machine().is_protected_copy {
+            return line.requeue(Some(0));
+        }
         drop(line);
         if state == State::Dirty && self.config.pacing && self.evictor.is_window_full() {
             let _stall = self.counters.stall();

@@ -244,7 +244,7 @@ fn fetched(lines: &Lines, id: LineId, frame: Frame, intent: Intent, ticket: Tick
         zero_holes(line.holes(), 0, unsafe { std::slice::from_raw_parts_mut(frame.start() as *mut u8, LINE_BYTES) });
         line.frame = Some(frame);
         line.must(Event::Fetched);
-        if intent == Intent::Read {
+        if intent == Intent::Read && !line.suits_protected_copy() {
             line.take_fingerprint();
         }
     } else {
