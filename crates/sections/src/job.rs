@@ -39,19 +39,27 @@ pub struct Blocks {
     pub free: fn(usize),
 }
 
+/// Which of its other frames a thread rests, to make room for the current one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Resting {
+    /// Not those that take quick turns with it, which would fetch everything again at each turn.
+    Idle,
+    All,
+}
+
 pub(crate) struct Job {
     pub cache: &'static Cache,
     pub config: Config,
     pub readable: Readable,
     /// Makes the calling thread's frames give their memory back, except the one that it is in; and those of idle threads.
-    rest_other_frames: fn(),
+    rest_other_frames: fn(Resting),
     started: Instant,
 }
 
 static JOB: OnceLock<Job> = OnceLock::new();
 static FORKED: AtomicBool = AtomicBool::new(false);
 
-pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn()) {
+pub(crate) fn start(cache: &'static Cache, config: Config, rest_other_frames: fn(Resting)) {
     let readable = Readable::new(config.local_pool.clone());
     JOB.get_or_init(|| Job { cache, config, readable, rest_other_frames, started: Instant::now() });
 }
@@ -96,8 +104,8 @@ impl Job {
         Use::OrderedGathers.most_bytes(thread_share_bytes(unpinned_bytes, self.readable.thread_count())) / (gathers + 1)
     }
 
-    pub fn rest_other_frames(&self) {
-        (self.rest_other_frames)()
+    pub fn rest_other_frames(&self, resting: Resting) {
+        (self.rest_other_frames)(resting)
     }
 
     /// Time since the job's start.

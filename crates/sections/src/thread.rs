@@ -17,8 +17,8 @@ use farside_abi::{AccessSlot, Nest};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::frame::Frame;
-use crate::governing::meter::{OriginalMeter, TURN};
-use crate::job::Job;
+use crate::governing::meter::{OriginalMeter, RENEWAL, TURN};
+use crate::job::{Job, Resting};
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
 use crate::shared::alarm;
@@ -29,6 +29,13 @@ struct ThreadFrame {
     /// When the thread last turned to another nest, and how long it had been away before that.
     left_at: Option<Duration>,
     absence: Duration,
+}
+
+impl ThreadFrame {
+    /// Whether its last absence was shorter than `gap`, and so is its present one.
+    fn takes_turns(&self, now: Duration, gap: Duration) -> bool {
+        self.absence < gap && self.left_at.is_some_and(|left_at| now - left_at < gap)
+    }
 }
 
 #[derive(Default)]
@@ -128,11 +135,17 @@ fn with_frames(visit: impl FnOnce(&Frames)) {
 }
 
 /// Makes a thread that is inside a nest give back the memory of its other frames, and that of idle threads.
-pub(crate) fn rest_other_frames() {
+pub(crate) fn rest_other_frames(resting: Resting) {
+    let Some(now) = Job::current().map(Job::now) else { return };
     with_frames(|frames| {
         let Some((&current, others)) = frames.awake.split_last() else { return };
-        // SAFETY: only the current frame is borrowed.
-        unsafe { frames.rest(others) };
+        for &other in others {
+            let takes_turns = frames.known[other].as_ref().is_some_and(|known| known.takes_turns(now, RENEWAL));
+            if resting == Resting::All || !takes_turns {
+                // SAFETY: only the current frame is borrowed.
+                unsafe { frames.rest(&[other]) };
+            }
+        }
         rest_idle_threads(|frames| frames.awake.contains(&current));
     });
 }
@@ -237,7 +250,7 @@ impl Frames {
         }
         self.awake.retain(|&other| {
             let Some(known) = self.known[other].as_mut() else { return false };
-            let takes_turns = known.absence < TURN && known.left_at.is_some_and(|left_at| now - left_at < TURN);
+            let takes_turns = known.takes_turns(now, TURN);
             if !takes_turns {
                 // SAFETY: the thread is inside no nest, so nothing borrows the frame.
                 unsafe { known.frame.as_mut() }.rest();

@@ -10,7 +10,7 @@ use farside_governor::budget::Use;
 use zerocopy::FromZeros;
 
 use super::{span, zero};
-use crate::job::Job;
+use crate::job::{Job, Resting};
 use crate::mapped::pinned::PINNED;
 
 thread_local! {
@@ -38,10 +38,10 @@ impl BufferMemory {
         let held_bytes = HELD_BYTES.try_with(Arc::clone).ok()?;
         let would_exceed = |purpose| held_bytes.load(Relaxed) + bytes > job.most_bytes(purpose);
         if would_exceed(Use::Buffers) {
-            job.rest_other_frames();
+            job.rest_other_frames(if would_exceed(Use::BuffersWithReserve) { Resting::All } else { Resting::Idle });
         }
         let buffer = job.cache.buffers.borrow(bytes).or_else(|| {
-            job.rest_other_frames();
+            job.rest_other_frames(Resting::All);
             // Early threads can take all that there is to borrow, and the budget may shrink afterwards.
             let is_modest = !would_exceed(Use::BuffersWithReserve) || bytes <= job.most_bytes(Use::Trifle);
             if is_modest { job.cache.buffers.borrow_from_reserve(bytes) } else { job.cache.buffers.borrow(bytes) }

@@ -105,6 +105,15 @@ fn an_original_version_is_relieved_in_an_inner_loop() {
 }
 
 #[test]
+fn loops_that_take_quick_turns_keep_their_buffers() {
+    const GROUPS: u64 = 8000;
+    let program = Program::compile("rewrites/taking_turns.c", &[]);
+    let stats = run(&program, &program.tune(&["1000"]), &["--without", "governor"], &[&GROUPS.to_string()]);
+    assert!(stats.sections.iter().any(|section| section.kind == "stream" && section.fetched_bytes > 0));
+    assert!(stats.fetch_rounds < GROUPS, "{} rounds", stats.fetch_rounds);
+}
+
+#[test]
 fn a_job_runs_its_loops_in_the_ways_that_were_cheapest_in_a_recorded_run() {
     let (program, folder) = (Program::compile("rewrites/wrong_plan.c", &[]), scratch());
     let (tuned, record) = (program.tune(&["16", "2000000"]), folder.path().join("record.json"));
