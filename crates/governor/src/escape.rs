@@ -2,8 +2,10 @@
 //!
 //! A nest begins in the [`Way`] that its plan or an earlier run has chosen, and stays there unless it *crawls*: it waits for a
 //! round trip every few hundred iterations, and that takes most of its time. Round trips are counted, not timed. So a loop
-//! that waits for a busy link, a slow lender or a core does not crawl, however long it waits. A plan also crawls if its buffers
-//! are used against their grain, so that the runtime's work takes most of the time.
+//! that waits for a busy link, a slow lender or a core does not crawl, however long it waits.
+//!
+//! A nest also leaves for page faults if its buffers and look-ahead cost more than [the faults that they spare it](crate::footprint),
+//! by as much as its own work. So tuning cannot make a loop several times slower, however short its iterations are.
 //!
 //! Each other way keeps a *debt*: what the nest would have saved there. That goes by the way's cost when it was last
 //! left, or by hope if it has never run. The nest moves once a debt reaches the *price*, and each move doubles the price.
@@ -36,6 +38,8 @@ const REPORTS_PER_MOVE: u32 = 4;
 const TERM_PRICES: f64 = 32.0;
 /// No wait counts for more than this towards a crawl: a slow round trip for a page.
 pub(crate) const ROUND_TRIP: Duration = Duration::from_micros(100);
+/// What a wait counts for against the faults that it spares. A stream's smallest chunks then break even, however slow the link.
+const QUICK_ROUND_TRIP: Duration = Duration::from_micros(50);
 /// A page fault may bring a run of pages, and write another back.
 const FAULT: Duration = ROUND_TRIP.saturating_mul(4);
 /// The most that either counts towards a way's cost, where a wait may be for whole lines. Any longer one is an outage.
@@ -52,6 +56,8 @@ const CHECKS_SHARE: f64 = 1.0 / 3.0;
 
 /// Four of the sampler's periods. It is under half the first price, so what is carried cannot by itself move a nest.
 const MAX_CARRIED: Duration = Duration::from_millis(40);
+/// They would take as long as the first price.
+const MAX_CARRIED_FAULTS: u32 = 1000;
 
 /// How a nest runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +92,8 @@ pub struct Report {
     pub waits: u32,
     /// How many of those were page faults.
     pub faults: u32,
+    /// How many more it would have had on page faults, [by estimate](crate::footprint).
+    pub spared_faults: u32,
     /// The nest's iterations.
     pub iterations: u32,
     /// Those of all nests, such as the ones that it calls.
@@ -97,18 +105,27 @@ pub struct Report {
 /// A sample is ten times as long as a report, and a thread that sleeps in its waits seems to have run less than it has. The nest's
 /// own work would then come out below zero, and that would count as a crawl without any wait (journal/samples-that-looked-like-a-crawl.md).
 #[derive(Default)]
-pub struct CarriedSamples([Duration; 2]);
+pub struct CarriedSamples {
+    sampled: [Duration; 2],
+    /// Spared faults come in lumps too, as when a log drains. They are to weigh against the work of all the reports around.
+    spared_faults: u32,
+}
 
 impl CarriedSamples {
     /// Cuts the sampled parts of a report down to its running time, and keeps the rest for the next reports.
     pub fn fit(&mut self, mut report: Report) -> Report {
         let mut room = report.running;
-        for (sampled, carried) in [&mut report.in_runtime, &mut report.looking_ahead].into_iter().zip(&mut self.0) {
+        for (sampled, carried) in [&mut report.in_runtime, &mut report.looking_ahead].into_iter().zip(&mut self.sampled)
+        {
             let total = *sampled + *carried;
             *sampled = total.min(room);
             *carried = (total - *sampled).min(MAX_CARRIED);
             room -= *sampled;
         }
+        let spared_faults = report.spared_faults.saturating_add(self.spared_faults);
+        let most_faults = (report.running + report.waited).as_nanos().div_ceil(ROUND_TRIP.as_nanos());
+        report.spared_faults = spared_faults.min(u32::try_from(most_faults).unwrap_or(u32::MAX));
+        self.spared_faults = (spared_faults - report.spared_faults).min(MAX_CARRIED_FAULTS);
         report
     }
 }
@@ -314,8 +331,9 @@ impl Escape {
                 None => crawl,
             };
             let mut counted = (share * saving).min(self.price / f64::from(REPORTS_PER_MOVE));
-            // A buffer's work comes in lumps, so it counts in full, or the reports between two lumps would outweigh it.
-            if (present, way) == (Way::Planned, Way::Paged) && report.all_iterations == report.iterations {
+            // A buffer's work comes in lumps, so it counts in full, or the reports between two lumps would outweigh it. That of the
+            // nests which this one calls counts too, as do the faults that they are spared.
+            if way == Way::Paged {
                 let labour = Self::labour_seconds(report);
                 counted = counted.max(share * if account.stay.cost().is_some() { labour.min(saving) } else { labour });
             }
@@ -351,9 +369,13 @@ impl Escape {
         }
     }
 
-    /// What a way without buffers would save. It is negative unless they are used against their grain.
+    /// What page faults would save. It is negative unless buffers are used against their grain, or look-ahead is in vain.
+    /// The nest's own work is the margin, as look-ahead also prefetches for the processor.
     fn labour_seconds(report: &Report) -> f64 {
-        report.in_runtime.as_secs_f64() - Self::added_seconds(report)
+        let round_trips = report.waited.min(QUICK_ROUND_TRIP * report.waits.saturating_sub(report.faults));
+        let labour = report.in_runtime + report.looking_ahead;
+        let own_seconds = report.running.as_secs_f64() - labour.as_secs_f64();
+        (labour + round_trips).as_secs_f64() - own_seconds - (ROUND_TRIP * report.spared_faults).as_secs_f64()
     }
 
     /// What another way must be expected to add.
@@ -414,6 +436,8 @@ mod tests {
                 running,
                 waited,
                 waits,
+                // Each wait brings something that page faults would not have kept.
+                spared_faults: waits,
                 iterations,
                 all_iterations: iterations,
                 ..Report::default()
@@ -441,6 +465,7 @@ mod tests {
                 looking_ahead: Duration::from_millis(if number % 10 == 0 { 5 } else { 0 }),
                 waited,
                 waits: 1,
+                spared_faults: 2000,
                 iterations: 2000,
                 all_iterations: 2000,
                 ..Report::default()
@@ -501,29 +526,41 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_plan_is_left_for_page_faults_if_its_buffers_labour_over_each_iteration() {
-        let way_after_a_second = |iterations| {
-            let (mut escape, running) = (Escape::new(&Way::ALL), Duration::from_millis(1));
-            let mut carried = CarriedSamples::default();
-            for number in 1..1000 {
-                // The sampler finds the thread in the runtime nine times in ten.
-                let in_runtime = if number % 10 == 0 { 9 * running } else { Duration::ZERO };
-                let report = Report {
-                    now: number * running,
-                    running,
-                    in_runtime,
-                    iterations,
-                    all_iterations: iterations,
-                    ..Report::default()
-                };
-                if escape.way() == Way::Planned {
-                    escape.report(&carried.fit(report));
+    /// The way of a nest with very short iterations after a second. Its tenth reports hold all the samples and spared faults.
+    fn way_after_labour(in_runtime_ms: u64, looking_ahead_ms: u64, spared_faults: u32) -> Way {
+        let (mut escape, running) = (Escape::new(&Way::ALL), Duration::from_millis(1));
+        let mut carried = CarriedSamples::default();
+        for number in 1..1000 {
+            let mut report = Report {
+                now: number * running,
+                running,
+                iterations: 20_000,
+                all_iterations: 30_000,
+                ..Report::default()
+            };
+            match number % 10 {
+                0 => {
+                    [report.in_runtime, report.looking_ahead] =
+                        [in_runtime_ms, looking_ahead_ms].map(Duration::from_millis)
                 }
+                9 => report.spared_faults = spared_faults,
+                _ => {}
             }
-            escape.way()
-        };
-        assert_eq!([1000, 20_000].map(way_after_a_second), [Way::Paged, Way::Planned]);
+            if escape.way() == Way::Planned {
+                escape.report(&carried.fit(report));
+            }
+        }
+        escape.way()
+    }
+
+    #[test]
+    fn a_plan_is_left_for_page_faults_if_its_buffers_or_its_look_ahead_labour_for_nothing() {
+        assert_eq!([way_after_labour(9, 0, 10), way_after_labour(0, 9, 10)], [Way::Paged; 2]);
+    }
+
+    #[test]
+    fn a_plan_is_kept_if_its_labour_is_less_than_its_own_work_or_than_the_faults_that_it_spares() {
+        assert_eq!([way_after_labour(2, 2, 0), way_after_labour(5, 4, 100)], [Way::Planned; 2]);
     }
 
     #[test]

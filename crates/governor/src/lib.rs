@@ -5,6 +5,7 @@
 //! | Module | Decides | From |
 //! |---|---|---|
 //! | [`escape`] | when a loop that crawls moves to another version | its round trips, and what each version has cost |
+//! | [`footprint`] | what page faults would cost a loop | the addresses that its sections move |
 //! | [`batch`] | how many iterations a runahead slice covers at once | what became of its last batches |
 //! | [`budget`] | which objects are pinned, and how large buffers may grow | time saved for each byte |
 //! | [`grants`] | how the rest is divided between paged memory and other keepers of data | the time that each has at stake |
@@ -24,6 +25,7 @@ pub mod backoff;
 pub mod batch;
 pub mod budget;
 pub mod escape;
+pub mod footprint;
 pub mod grants;
 pub mod line;
 pub mod paging;

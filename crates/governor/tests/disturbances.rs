@@ -43,7 +43,7 @@ impl Nest {
             let [running, waited] = [running_ns, waited_ns].map(|ns| Duration::from_nanos(ns * count));
             let [iterations, waits] = [count, count / iterations_per_wait].map(|count| u32::try_from(count).unwrap());
             spent[way] += (running + waited).as_secs_f64();
-            self.report(Report { running, waited, waits, iterations, ..Report::default() });
+            self.report(Report { running, waited, waits, spared_faults: waits, iterations, ..Report::default() });
         }
         spent
     }

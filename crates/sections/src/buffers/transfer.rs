@@ -11,6 +11,7 @@ use farside_cache::{Cache, Class, Gather, Home, Op, Slab, Ticket};
 
 use super::{copy, narrow, span, zero};
 use crate::counters::Counters;
+use crate::governing::footprint;
 
 /// Requests in flight. Dropping it waits for them, so it must be dropped before the memory that they use.
 ///
@@ -98,6 +99,8 @@ impl Transfer {
     /// The memory of `op` must be left alone until `wait`.
     pub unsafe fn read(&mut self, slab: Slab, class: Class, op: Op, bytes: usize) {
         self.counters.fetched(bytes);
+        // SAFETY: the caller vouches for the memory of `op`.
+        unsafe { footprint::note_request(slab, &op) };
         let lane = self.cache.lane();
         // SAFETY: the caller's.
         self.tickets.push(unsafe {
@@ -116,6 +119,8 @@ impl Transfer {
     /// Their memory must be left alone until `wait`.
     pub unsafe fn gather(&mut self, width: usize, mut gathers: Vec<Gather>) {
         self.counters.fetched(gathers.iter().map(|gather| gather.into.len()).sum());
+        // SAFETY: the caller vouches for their memory.
+        unsafe { footprint::note_gathers(&gathers) };
         let needed: Vec<_> = gathers.extract_if(.., |gather| Some(gather.slab) == self.needed).collect();
         for (gathers, has_failed) in [(needed, None), (gathers, Some(&self.has_failed))] {
             if !gathers.is_empty() {
@@ -132,6 +137,8 @@ impl Transfer {
     /// The memory of `op` must be left alone until `wait`.
     #[must_use]
     pub unsafe fn write(&mut self, slab: Slab, lines: &[usize], op: Op, bytes: usize) -> bool {
+        // SAFETY: the caller vouches for the memory of `op`.
+        unsafe { footprint::note_request(slab, &op) };
         // SAFETY: the caller's.
         let Some(ticket) = (unsafe { self.cache.pager.drain(slab, lines, op) }) else { return false };
         self.counters.wrote(bytes);

@@ -10,6 +10,7 @@ use super::blocks::{Blocks, Choice, WholeBytes};
 use super::overlay::{Sector, view_number};
 use super::pointers::{BUSY_SECTORS, EARNED_CREDIT, Pointers};
 use super::sweeps::{Crowds, Sweeps, WATCHED_LINES};
+use crate::governing::footprint;
 use crate::job::Job;
 use crate::restrictions::Reading;
 
@@ -341,6 +342,7 @@ impl Far {
     pub fn send(&mut self) -> bool {
         let (is_wanted, parts) = (!self.wants.is_empty(), self.tickets.len() + 1);
         if is_wanted {
+            footprint::note_sectors(&self.wants);
             self.fetched += self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets);
             self.wants.clear();
         }

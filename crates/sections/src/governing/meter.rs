@@ -12,6 +12,7 @@ use farside_governor::escape::{CarriedSamples, Report, Way};
 use farside_sampler::Cost;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::footprint::own_spared_faults;
 use super::ways::Governed;
 use crate::job::Job;
 
@@ -86,6 +87,7 @@ struct Totals {
     look_ahead_time: Duration,
     waits: u32,
     faults: u32,
+    spared_faults: usize,
     iterations: usize,
 }
 
@@ -101,6 +103,7 @@ impl Totals {
             look_ahead_time: farside_sampler::own_time_in(Cost::LookAheadTime),
             waits: stalls.wrapping_add(faults).wrapping_add(lines),
             faults,
+            spared_faults: own_spared_faults(),
             iterations: ITERATIONS.get(),
         }
     }
@@ -122,6 +125,7 @@ impl Totals {
             waited: stall_time + self.fault_time.saturating_sub(began.fault_time),
             waits: self.waits.wrapping_sub(began.waits),
             faults: self.faults.wrapping_sub(began.faults),
+            spared_faults: narrow(self.spared_faults.wrapping_sub(began.spared_faults)),
             iterations: narrow(iterations),
             all_iterations: narrow(self.iterations.wrapping_sub(began.iterations)),
         }

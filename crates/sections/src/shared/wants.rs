@@ -16,6 +16,7 @@ use farside_cache::{Cache, Intent, PeekContext, SectorBytes, Ticket, Want};
 
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, copy};
 use crate::counters::Counters;
+use crate::governing::footprint;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
 
@@ -329,6 +330,7 @@ impl Batched for Shared {
         self.tickets.retain(|ticket| !ticket.is_done());
         let any = !self.wants.is_empty();
         if any {
+            footprint::note_sectors(&self.wants);
             self.counters.fetched(SECTOR_BYTES * self.cache.shared.fetch_sectors(&self.wants, &mut self.tickets));
             self.looks = self.wants.len() < FEW_WANTS;
             self.is_busy |= !self.looks;

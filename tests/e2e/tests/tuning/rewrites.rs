@@ -105,6 +105,17 @@ fn an_original_version_is_relieved_in_an_inner_loop() {
 }
 
 #[test]
+fn a_plan_is_left_if_page_faults_would_keep_all_that_it_fetches() {
+    let program = Program::compile("rewrites/narrow_picks.c", &[]);
+    let stats = run(&program, &program.tune(&["16", "2000000"]), &[], &["128", "400000000", "262144"]);
+    let iterations = |way: &str| -> u64 {
+        let gathers = stats.loops.iter().filter(|one| one.site.contains("Gather") && one.way == way);
+        gathers.map(|one| one.iterations).sum()
+    };
+    assert!(iterations("planned") > 0 && iterations("paged") > iterations("planned"), "{:#?}", stats.loops);
+}
+
+#[test]
 fn loops_that_take_quick_turns_keep_their_buffers() {
     const GROUPS: u64 = 8000;
     let program = Program::compile("rewrites/taking_turns.c", &[]);
