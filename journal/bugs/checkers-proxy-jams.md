@@ -23,6 +23,17 @@ Three clusters on two cores, beside six busy sessions:
 | One look for each turn of the loop | 11 s | **Not enough.** The search took a twentieth of the time, but the thread still waited 10 ms for a core at each call |
 | That, and a higher priority | 0.5 s | No jam in 130 s |
 
+Then the three series that had failed in CI, side by side on two cores with four busy loops, all in one session:
+
+| Series | As it was | Mended |
+|---|---|---|
+| `tls-switched-on` | 2 s late when last measured. **`farside drain` failed** with CI's first line, and then `cannot ask`: [a weakness of its own](drain-gives-up-at-one-silence.md) | Passed |
+| `idle-sync-with-one-lender` | 112 s late, with 3,429 connections. **Its syncs stood for two minutes** | Passed |
+| `etcd-without-quorum` | 7 s late, and passed. In the harsher runs above it hung in this scenario, as its job heard neither etcd nor lenders | Passed |
+
+The mended proxy was at most 0.03 s late, and the slowest round took 30 s of the 120 that count as a hang. CI's words `etcd does not answer` were not seen again.
+With twelve clusters on four cores it was at most 2.3 s late. Three of thirteen series still failed there, as a round of page faults took over 120 s although it was moving: **that limit is one of speed, at a third of a core for each cluster.**
+
 Not built: a preloaded `connect` that gives each lender its own source address. It needs no search at all, but changes the processes under test, and scenarios that name a running job would still need the search.
 
 ## Wrong guesses

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::directory::{Cluster, Directory, Pem, Tls};
 use anyhow::{Context, Result, bail, ensure};
@@ -130,6 +130,19 @@ fn read_named(variable: &str) -> Result<Option<Pem>> {
 /// Asks one lender for its report. Another lender at its address does not count.
 pub fn query(member: &Member, secret: &Secret, timeout: Duration) -> io::Result<Report> {
     farside_lender::query(member.id, member.address, secret, timeout)
+}
+
+/// Asks one lender for its report, again and again while it is silent, for up to `patience`. A refusal fails at once.
+pub fn query_patiently(member: &Member, secret: &Secret, patience: Duration) -> io::Result<Report> {
+    let began = Instant::now();
+    loop {
+        let answer = query(member, secret, QUERY_TIMEOUT);
+        let is_silent =
+            answer.as_ref().is_err_and(|it| matches!(it.kind(), ErrorKind::TimedOut | ErrorKind::WouldBlock));
+        if !is_silent || began.elapsed() >= patience {
+            return answer;
+        }
+    }
 }
 
 /// Asks many lenders at once, and returns their answers in the same order.

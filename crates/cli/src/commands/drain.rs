@@ -260,7 +260,8 @@ fn wait_until_empty(
             "{} is no longer being drained: the order was taken back, or lost. Do not stop it",
             member.address
         );
-        let report = ask(member, secret)?;
+        let report = cluster::query_patiently(member, secret, patience.saturating_sub(changed.elapsed()));
+        let report = report.with_context(|| format!("cannot ask {}", member.address))?;
         // Jobs rely on the room that it has promised for repairs, too.
         let bytes = report.counters.used_bytes + report.counters.slack_bytes;
         if bytes != last_bytes {

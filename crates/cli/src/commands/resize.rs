@@ -8,7 +8,7 @@ use farside_lender::Report;
 use farside_wire::{SLAB_UNIT_BYTES, SilentJobs};
 
 use farside_cluster::admission::reservations;
-use farside_cluster::cluster::{self, ClusterOptions, QUERY_TIMEOUT};
+use farside_cluster::cluster::{self, ClusterOptions};
 use farside_cluster::values::{self, show_size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -59,7 +59,8 @@ pub fn run(options: &Options) -> Result<()> {
 
     let (mut last_bytes, mut changed) = (u64::MAX, Instant::now());
     loop {
-        let report = cluster::query(&record.member, &secret, QUERY_TIMEOUT);
+        let report =
+            cluster::query_patiently(&record.member, &secret, options.patience.saturating_sub(changed.elapsed()));
         let Report { counters, silent, .. } = report.with_context(|| format!("cannot ask {address}"))?;
         if counters.capacity_bytes == wanted_bytes && counters.committed_bytes <= wanted_bytes {
             eprintln!("{address} lends {wanted}.");

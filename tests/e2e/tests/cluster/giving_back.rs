@@ -155,6 +155,31 @@ fn a_drain_that_stands_still_raises_the_alert() {
     finish(ledger);
 }
 
+/// Pauses a lender for longer than one question waits, while a command watches it give up a stopped job's data.
+fn assert_outwaits_a_pause(verb: &str, arguments: &[&str]) {
+    let cluster = Cluster::without_caretakers(4, "192MiB", false);
+    let ledger = busy_job(&cluster);
+    ledger.process.signal(Signal::STOP);
+    let watching = cluster.farside(&[verb, &cluster.address(0).to_string()]).args(arguments).start();
+    wait_until("the order to arrive", || cluster.status().lenders[0].excess_bytes > 0);
+    cluster.pause(0);
+    std::thread::sleep(2 * farside_cluster::cluster::QUERY_TIMEOUT);
+    cluster.resume(0);
+    ledger.process.signal(Signal::CONT);
+    watching.finish().success();
+    finish(ledger);
+}
+
+#[test]
+fn a_drain_outwaits_a_pause_of_its_lender() {
+    assert_outwaits_a_pause("drain", &[]);
+}
+
+#[test]
+fn a_resize_outwaits_a_pause_of_its_lender() {
+    assert_outwaits_a_pause("resize", &["8MiB"]);
+}
+
 #[test]
 fn a_drain_that_somebody_calls_off_fails() {
     let cluster = Cluster::without_caretakers(4, "192MiB", false);
