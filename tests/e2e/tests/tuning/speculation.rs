@@ -126,8 +126,9 @@ fn assert_is_foreseen(kind: &str, rows: u64, rows_per_wait: u64) {
     let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
     let arguments = [kind, &rows.to_string()];
     assert_eq!(cluster.run(&options, &tuned).args(arguments).success(), program.stock_output(&arguments));
-    let Stats { faults, misses, .. } = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    assert!(faults + misses < rows / rows_per_wait, "{kind}: {faults} faults, {misses} misses");
+    let Stats { faults, misses, lines, .. } = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let by_line = Vec::from_iter(lines.iter().map(|line| (&line.site, line.faults, line.misses)));
+    assert!(faults + misses < rows / rows_per_wait, "{kind}: {faults} faults, {misses} misses; by line {by_line:?}");
 }
 
 #[test]
