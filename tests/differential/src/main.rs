@@ -9,6 +9,7 @@
 
 mod coverage;
 mod generate;
+mod patience;
 mod trial;
 
 use std::num::NonZeroU64;

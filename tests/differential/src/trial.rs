@@ -3,16 +3,17 @@
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use fastrand::Rng;
 
 use crate::coverage::Coverage;
 use crate::generate::{self, Dialect, Family, pick};
+use crate::patience;
 
 /// Turns a hang into a failure. A bad plan may be slow, so it is generous.
-const PATIENCE_SECONDS: &str = "300";
+const PATIENCE: Duration = Duration::from_secs(300);
 
 /// What may be said on standard error. The first is true of any job under a bad enough plan. The second begins the name of a
 /// step, which a tuning prints once it has taken ten seconds.
@@ -70,11 +71,11 @@ impl Bench {
         writeln!(fs::File::options().create(true).append(true).open(folder.join("commands.sh"))?, "{line}")?;
         let inherited = std::env::var_os("PATH").unwrap_or_default();
         let path = std::env::join_paths([self.tools.clone()].into_iter().chain(std::env::split_paths(&inherited)))?;
-        let mut command = Command::new("timeout");
-        command.args(["--kill-after=5", PATIENCE_SECONDS, "sh", "-c", line]).current_dir(folder).env("PATH", path);
+        let mut command = patience::shell(line);
+        command.current_dir(folder).env("PATH", path);
         // A rewrite that does not verify must fail the tuning, and not merely leave its function as it was.
         command.env("STRICT_FARSIDE_REWRITES", "1");
-        let output = command.output().context("cannot start `timeout`")?;
+        let output = patience::output(&mut command, PATIENCE, patience::crowding).context("cannot start `timeout`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         let is_expected = |line: &str| NO_WARNINGS.iter().any(|start| line.starts_with(start));
         let is_quiet = complaint.lines().all(is_expected);

@@ -239,6 +239,18 @@ impl Cluster {
         &self.lenders[lender].process
     }
 
+    /// Lets the lenders go before other processes, where the user may allow that. They stand for other machines, which the
+    /// jobs do not crowd.
+    pub fn prefer_lenders(&self) {
+        const NICENESS: i32 = -10;
+        for lender in &self.lenders {
+            for thread in std::fs::read_dir(format!("/proc/{}/task", lender.process.pid())).unwrap().flatten() {
+                let id = thread.file_name().to_str().unwrap().parse().unwrap();
+                let _ = rustix::process::setpriority_process(rustix::process::Pid::from_raw(id), NICENESS);
+            }
+        }
+    }
+
     /// The agents of its jobs.
     pub fn agents(&self) -> Vec<u32> {
         let is_agent =

@@ -7,6 +7,8 @@ use farside_e2e::{Cluster, root};
 fn campaign(family: &str, first: u64, count: u64) {
     let workers = std::thread::available_parallelism().unwrap().get().div_ceil(2).min(8);
     let cluster = Cluster::start(4, &format!("{}MiB", 192 * workers + 64));
+    // Any warning fails a program, and a job rightly warns of a lender that gets no core.
+    cluster.prefer_lenders();
     let mut fuzzer = cluster.command("farside-differential");
     fuzzer.args([format!("--first={first}"), format!("--count={count}"), format!("--workers={workers}")]);
     fuzzer.args(["--sanitize-every=7", "--family", family]);
