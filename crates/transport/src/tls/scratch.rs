@@ -27,9 +27,9 @@ struct Slot(AtomicPtr<Buffer>);
 static SPARE: [Slot; SLOTS] = [const { Slot(AtomicPtr::new(ptr::null_mut())) }; _];
 
 /// How many full records one system call moves. A job with a small budget has small sockets. It then touches only the start of each
-/// buffer, and what a full socket leaves with its tunnel is small beside what the kernel holds.
+/// buffer, and what a full socket leaves with its tunnel is at most half of what the kernel holds.
 pub(super) fn batch_records() -> usize {
-    (tcp::send_buffer_bytes() / 4 / MAX_TEXT_BYTES).clamp(MIN_BATCH_RECORDS, MAX_BATCH_RECORDS)
+    (tcp::send_buffer_bytes() / 2 / MAX_TEXT_BYTES).clamp(MIN_BATCH_RECORDS, MAX_BATCH_RECORDS)
 }
 
 /// A borrowed buffer. It holds whatever its last user left.
