@@ -19,11 +19,16 @@ enum { PAGE = 4096, HEAP = 96 << 20, BIRTH = 3, DEVICE_WANTED = 4, GUARDIANS_SIG
 
 static void *nothing(void *unused) { return unused; }
 
+// Whether visit_memory leaves out what the kernel leaves out of a core dump.
+static int is_as_in_a_core;
+
 // Prints the pages that are in use, or overwrites the shared ones.
 static void visit_memory(int overwrites) {
-    FILE *maps = fopen("/proc/self/maps", "r");
+    FILE *maps = fopen("/proc/self/smaps", "r");
     for (char line[PAGE], rights[5], *start, *end; fgets(line, sizeof line, maps);) {
         sscanf(line, "%p-%p %4s", &start, &end, rights);
+        while (fgets(line, sizeof line, maps) && strncmp(line, "VmFlags:", 8)) {}
+        if (is_as_in_a_core && strstr(line, " dd")) continue;
         if (overwrites && !strcmp(rights, "rw-s")) memset(start, 3, end - start);
         if (overwrites || strncmp(rights, "rw", 2) || end - start > 1 << 30) continue;
         for (unsigned char is_used; start < end; start += PAGE)
@@ -124,6 +129,7 @@ int main(int count, char **steps) {
         if (!strcmp(*steps, "read") && read(open(*++steps, O_RDONLY), file, sizeof file) <= 0) return 2;
         if (!strcmp(*steps, "outlive")) read_when_alone(heap);
         if (!strcmp(*steps, "exec")) return execv("/proc/self/exe", steps);
+        if (!strcmp(*steps, "as-in-a-core")) is_as_in_a_core = 1;
         if (!strcmp(*steps, "print")) visit_memory(0);
         if (!strcmp(*steps, "overwrite")) visit_memory(1);
         if (!strcmp(*steps, "complain")) complain(job);

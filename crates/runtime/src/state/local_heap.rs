@@ -5,7 +5,7 @@
 //! such a lock only on the runtime's stack, with signals postponed.
 //!
 //! A fork takes none of the locks. The child starts afresh in each shard that was locked, and never frees what that had given.
-//! One more shard has the keys of connections under TLS. A child finds zeros there, and starts afresh too.
+//! One more shard has the keys of connections under TLS. A child finds zeros there, and starts afresh too. Core dumps leave it out.
 
 use std::alloc::Layout;
 use std::cell::{Cell, UnsafeCell};
@@ -232,7 +232,9 @@ unsafe impl dlmalloc::Allocator for Pages {
         {
             return (ptr::null_mut(), 0, 0);
         }
-        let _ = system(libc::SYS_madvise, &[start, bytes, libc::MADV_DODUMP as usize]);
+        if self.0 != KEYS_SHARD {
+            let _ = system(libc::SYS_madvise, &[start, bytes, libc::MADV_DODUMP as usize]);
+        }
         end.fetch_add(bytes, Relaxed);
         (ptr::with_exposed_provenance_mut(start), bytes, 0)
     }

@@ -48,7 +48,7 @@ fn no_process_of_a_job_has_the_clusters_key() {
 }
 
 #[test]
-fn a_forked_child_has_no_key_of_its_parents_connections() {
+fn neither_a_forked_child_nor_a_core_dump_has_a_key_of_a_jobs_connections() {
     let cluster = Cluster::with_options(3, &["--capacity=256MiB", "--tls"], false);
     let has_key = |steps| {
         let words =
@@ -61,6 +61,7 @@ fn a_forked_child_has_no_key_of_its_parents_connections() {
     };
     assert!(has_key("grow"));
     assert!(!has_key("grow fork"));
+    assert!(!has_key("grow as-in-a-core"));
 }
 
 #[test]
