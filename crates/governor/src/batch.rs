@@ -16,7 +16,8 @@ use crate::escape::{GENERAL_ITERATION, ROUND_TRIP};
 
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
-const MIN_ITERATIONS: usize = 16;
+/// The shortest batch.
+pub const MIN_ITERATIONS: usize = 16;
 /// Longer batches leave the processor's cache, which costs more than their fewer sends save (journal/sections-batch-length.md).
 pub const MAX_ITERATIONS: usize = 32 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.

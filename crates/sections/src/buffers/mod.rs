@@ -86,12 +86,25 @@ pub(crate) trait Batched {
     /// The slice is about to run over this many iterations.
     fn begin_batch(&mut self, iterations: usize);
 
+    /// How many iterations the batch that has begun has room for, if they want as much as those of the last.
+    fn room_iterations(&self) -> usize {
+        usize::MAX
+    }
+
+    /// The batch that has begun is to have only this many iterations.
+    fn shorten(&mut self, _iterations: usize) {}
+
     /// Queues requests for what the last round wanted. False if it wanted nothing.
     fn send(&mut self) -> bool;
 
     /// Whether it is an in-order gather, or the forecast of one.
     fn has_trace(&self) -> bool {
         false
+    }
+
+    /// A round has ended. Says how much it wanted, which may be requested with that of later rounds.
+    fn end_round(&mut self) -> Wants {
+        Wants::Many
     }
 
     /// Whether what the last round wanted had better go with a later one, if there will be one.
@@ -121,6 +134,15 @@ pub(crate) trait Batched {
 
     /// The loop moves on to the batch that was the next.
     fn promote(&mut self) {}
+}
+
+/// How much a round has wanted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wants {
+    None,
+    /// A small part of the batch's records. To request them costs as many sends as a long round does.
+    Stragglers,
+    Many,
 }
 
 /// An access that has missed.

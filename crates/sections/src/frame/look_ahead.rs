@@ -11,12 +11,12 @@
 use std::ptr::NonNull;
 
 use farside_cache::SignalMask;
-use farside_governor::batch::{Batch, MAX_ITERATIONS, Outcome};
+use farside_governor::batch::{Batch, MAX_ITERATIONS, MIN_ITERATIONS, Outcome};
 use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
-use crate::buffers::Batched;
+use crate::buffers::{Batched, Wants};
 use crate::buffers::pipeline::LOOP_STAGE;
 use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
@@ -31,6 +31,8 @@ const INTERVALS: i64 = 48;
 const MIN_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// How many batches a slice that follows chains is ahead of its loop.
 const CHAIN_DEPTH: usize = 2;
+/// The same if the chains are long, as those of a hash table's stragglers are.
+const LONG_CHAIN_DEPTH: usize = 3;
 /// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
 
@@ -97,11 +99,8 @@ impl RunningFrame<'_> {
                 slice.rounds.group_prefetch.begin(0);
                 return slice.open(Outcome { visited: MAX_ITERATIONS, ..Outcome::default() }, 1);
             };
-            frame.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
-            let slice = &mut frame.runaheads.slices[runahead];
-            slice.prepare_rounds();
-            slice.rounds.launch(launch);
-            slice.rounds.begin(frame.job, batch, room_bytes);
+            frame.runaheads.slices[runahead].rounds.launch(launch);
+            frame.begin_batch(runahead, batch, room_bytes);
             self.run_round(runahead, true);
         }
         self.finish(runahead);
@@ -113,10 +112,17 @@ impl RunningFrame<'_> {
         let outcome = slice.rounds.outcome;
         let goes_on = outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on();
         slice.depth = if goes_on && may_deepen && slice.rounds.is_chain() && slice.deepening.take_chance() {
-            CHAIN_DEPTH
+            // A further stage shortens the batches, which must still be worth running ahead.
+            let has_room = slice.rounds.stages().len() > LONG_CHAIN_DEPTH || outcome.visited >= 2 * STEP_ITERATIONS;
+            if slice.rounds.is_long_chain() && has_room { switch!("X_DEPTH", LONG_CHAIN_DEPTH) } else { CHAIN_DEPTH }
+        } else if goes_on && may_deepen && slice.deepening.take_chance() {
+            switch!("X_FLAT", 1)
         } else {
             goes_on.into()
         };
+        if switch!("X_TRACE", 0) == 1 {
+            eprintln!("X batch {} rounds {} full {} end {} ahead {} depth {}", outcome.visited, slice.rounds.round() + 1, outcome.full, outcome.end.is_some(), slice.ahead, slice.depth);
+        }
         slice.ahead = slice.ahead.min(slice.depth);
         slice.open(outcome, if goes_on { INTERVALS } else { 1 });
         frame.begin_ahead(runahead);
@@ -131,6 +137,11 @@ impl RunningFrame<'_> {
                 self.run_round(runahead, false);
                 continue;
             }
+            if phase == Phase::Holding {
+                frame.release_stragglers(runahead);
+                frame.job.cache.lane().flush();
+                continue;
+            }
             if frame.fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
                 for other in 0..frame.runaheads.slices.len() {
                     self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
@@ -139,6 +150,10 @@ impl RunningFrame<'_> {
                     && self.step_ahead(runahead, STEP_ITERATIONS)
                 {
                     self.frame().job.cache.lane().poll();
+                }
+                // The round trips are too long for the work at hand, so none may be put off.
+                if switch!("X_RELEASE", 1) == 1 && self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
+                    self.frame().release_held(runahead, usize::MAX);
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
                 self.frame().drop_failed_reads(runahead);
@@ -158,13 +173,13 @@ impl RunningFrame<'_> {
         if slice.rounds.stages()[1..=slice.ahead].iter().any(|rounds| rounds.phase == Phase::Fetching) {
             frame.job.cache.lane().poll();
         }
-        let (ahead, mut has_moved, mut has_requested) = (slice.ahead, false, false);
+        let (ahead, mut has_moved, mut requested) = (slice.ahead, false, Wants::None);
         for stage in 1..=ahead {
             let frame = self.frame();
             let slice = &frame.runaheads.slices[runahead];
             // A step may have made it give up.
             if stage > slice.ahead
-                || slice.rounds.stages()[stage].phase == Phase::Done
+                || matches!(slice.rounds.stages()[stage].phase, Phase::Done | Phase::Holding)
                 || !frame.select(runahead, stage)
             {
                 continue;
@@ -176,26 +191,28 @@ impl RunningFrame<'_> {
             }
             if frame.runaheads.slices[runahead].rounds.phase == Phase::Running {
                 has_moved = true;
-                has_requested |= self.run(runahead, iterations, false);
+                requested = requested.max(self.run(runahead, iterations, false));
             }
             self.frame().select(runahead, LOOP_STAGE);
         }
-        // One batch's stragglers travel with the other's round, if both have ended.
-        if has_requested {
-            self.frame().job.cache.lane().flush();
+        // Stragglers travel with any other round that leaves. Those of the loop's next batch cannot wait for one.
+        let frame = self.frame();
+        let last_stage = if requested >= (if switch!("X_ANY", 1) == 1 { Wants::Stragglers } else { Wants::Many }) { usize::MAX } else { switch!("X_FREE", 1) };
+        if !frame.release_held(runahead, last_stage) && requested != Wants::None {
+            frame.job.cache.lane().flush();
         }
         has_moved
     }
 
     /// Runs a round of the loop's own batch, and sends its requests.
     fn run_round(&mut self, runahead: usize, from_loop: bool) {
-        if self.run(runahead, usize::MAX, from_loop) {
+        if self.run(runahead, usize::MAX, from_loop) != Wants::None {
             self.frame().job.cache.lane().flush();
         }
     }
 
-    /// Runs a step of about `iterations`. True if that has ended the round, and queued requests for what it wanted.
-    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) -> bool {
+    /// Runs a step of about `iterations`. If that has ended the round, it returns what it has queued requests for.
+    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) -> Wants {
         let reader = self.reader;
         let (stacks, epoch) = reader.runahead();
         let frame = self.frame();
@@ -214,14 +231,20 @@ impl RunningFrame<'_> {
 
         let frame = self.frame();
         if !frame.runaheads.returned() {
-            return false;
+            return Wants::None;
         }
         // Nobody waits for what a later stage wants. So it must go where the loop cannot see it, also in a section that is new.
         let may_send =
             stage == LOOP_STAGE || stage <= frame.runaheads.slices[runahead].ahead && frame.select(runahead, stage);
+        let wants = if may_send { frame.end_round(runahead) } else { Wants::None };
+        let rounds = &mut frame.runaheads.slices[runahead].rounds.stages_mut()[stage];
+        if wants == Wants::Stragglers && stage != LOOP_STAGE && !rounds.is_last() && switch!("X_HOLD", 1) == 1 {
+            rounds.phase = Phase::Holding;
+            return Wants::None;
+        }
         let sent = may_send && frame.send(runahead);
         frame.runaheads.slices[runahead].rounds.stages_mut()[stage].sent(sent);
-        sent
+        if sent { wants.max(Wants::Stragglers) } else { Wants::None }
     }
 }
 
@@ -308,15 +331,65 @@ impl Frame {
         if self.select(runahead, stage)
             && let Some((batch, room_bytes)) = self.next_batch(runahead)
         {
-            self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
-            let slice = &mut self.runaheads.slices[runahead];
-            slice.prepare_rounds();
-            slice.rounds.begin(self.job, batch, room_bytes);
-            slice.ahead = stage;
+            self.begin_batch(runahead, batch, room_bytes);
+            self.runaheads.slices[runahead].ahead = stage;
         } else {
             self.runaheads.slices[runahead].depth = stage - 1;
         }
         self.select(runahead, LOOP_STAGE);
+    }
+
+    /// Begins the selected batch. It is cut to what its buffers and contexts have room for: one that ran out of room after its
+    /// first round would waste all that it had fetched, and end the batches behind it.
+    fn begin_batch(&mut self, runahead: usize, mut batch: Batch, context_room_bytes: usize) {
+        self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
+        let slice = &mut self.runaheads.slices[runahead];
+        slice.prepare_rounds(self.job);
+        let contexts_room = slice.rounds.make_room(self.job, batch.iterations, context_room_bytes);
+        let room = self.fed_by(runahead).map(|buffers| buffers.room_iterations()).fold(contexts_room, usize::min);
+        if room < batch.iterations && !batch.is_local && switch!("X_CUT", 1) == 1 {
+            batch.iterations = room.max(MIN_ITERATIONS);
+            self.fed_by(runahead).for_each(|buffers| buffers.shorten(batch.iterations));
+        }
+        self.runaheads.slices[runahead].rounds.begin(batch);
+    }
+
+    /// Ends a round, and says how much it wanted that the next one needs.
+    fn end_round(&mut self, runahead: usize) -> Wants {
+        let mut needed = Wants::None;
+        for buffers in self.fed_by(runahead) {
+            let wants = buffers.end_round();
+            if !buffers.can_wait() {
+                needed = needed.max(wants);
+            }
+        }
+        needed
+    }
+
+    /// If a batch up to `last_stage` holds stragglers, sends those of all batches, and returns true.
+    fn release_held(&mut self, runahead: usize, last_stage: usize) -> bool {
+        let is_holding = |frame: &Self, stage: usize| {
+            let slice = &frame.runaheads.slices[runahead];
+            stage <= slice.ahead && slice.rounds.stages()[stage].phase == Phase::Holding
+        };
+        let ahead = self.runaheads.slices[runahead].ahead;
+        if !(1..=ahead.min(last_stage)).any(|stage| is_holding(self, stage)) {
+            return false;
+        }
+        for stage in 1..=ahead {
+            if is_holding(self, stage) && self.select(runahead, stage) {
+                self.release_stragglers(runahead);
+                self.select(runahead, LOOP_STAGE);
+            }
+        }
+        self.job.cache.lane().flush();
+        true
+    }
+
+    /// Queues requests for the stragglers that the selected batch holds.
+    fn release_stragglers(&mut self, runahead: usize) {
+        let sent = self.send(runahead);
+        self.runaheads.slices[runahead].rounds.sent(sent);
     }
 
     /// Queues requests for what a round wanted. False if it wanted nothing.

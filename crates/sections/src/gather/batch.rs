@@ -7,6 +7,7 @@ use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 use super::records::{MAX_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
+use crate::buffers::Wants;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -19,6 +20,10 @@ pub(crate) const MIN_RECORDS: usize = 5 * MAX_WIDTH;
 /// The most bytes of records in a batch. More would not stay in the processor's cache between their arrival and their
 /// use.
 const MAX_DATA_BYTES: usize = 1280 << 10;
+/// One part in this many of a buffer is left for a batch that wants more than the last, and for positions that its sort leaves unused.
+const SLACK_DIVISOR: usize = 24;
+/// A round's wants are stragglers if they are less than one in this many of the batch's so far.
+const STRAGGLERS_DIVISOR: usize = 16;
 
 pub(crate) struct BatchBuffer {
     pub capacity: usize,
@@ -47,23 +52,30 @@ impl BatchBuffer {
         (capacity / 16).max(MIN_RECORDS / 4)
     }
 
-    /// The largest batch that the budget allows each of a nest's `gathers`. A gather may have two.
-    pub fn most_records(job: &Job, record_bytes: usize, gathers: usize) -> usize {
+    /// The largest batch that the budget allows each of a nest's `gathers`. Their part is for two batches. A third is
+    /// not counted, as the room for contexts is seldom full; further `stages` make all batches shorter.
+    pub fn most_records(job: &Job, record_bytes: usize, gathers: usize, stages: usize) -> usize {
         /// A record's entry, order and offset, and its share of the table.
         const BOOKKEEPING_BYTES: usize = 26;
-        let records =
-            job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
+        let batch_bytes = job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (stages - 1).max(2);
+        let records = batch_bytes / (BOOKKEEPING_BYTES + record_bytes);
         records.min(MAX_DATA_BYTES / record_bytes).clamp(MIN_RECORDS, MAX_RECORDS)
     }
 
-    /// A capacity with an eighth or more to spare. It moves in steps, so that batches that vary a little share one.
+    /// A capacity with a twelfth or more to spare. It moves in steps, so that batches that vary a little share one.
     pub fn capacity_for(records: usize, most: usize) -> usize {
-        (records + records / 8).next_multiple_of(records.next_power_of_two().div_ceil(4)).clamp(MIN_RECORDS, most)
+        (records + records / 12).next_multiple_of(records.next_power_of_two().div_ceil(64)).clamp(MIN_RECORDS, most)
+    }
+
+    /// How many iterations it has room for, if an earlier batch of so many `iterations` has used so many `records`.
+    pub fn room_iterations(&self, records: usize, iterations: usize) -> usize {
+        let room_records = self.capacity - self.capacity / SLACK_DIVISOR;
+        (room_records * iterations).checked_div(records).unwrap_or(usize::MAX)
     }
 
     /// Whether it will do for a batch of about so many records, while the budget allows `most`.
     pub fn suits(&self, records: usize, most: usize) -> bool {
-        ((records + records / 32).min(most - most / 32)..=most + most / 4).contains(&self.capacity)
+        ((records + records / (SLACK_DIVISOR - 1)).min(most - most / 32)..=most + most / 4).contains(&self.capacity)
     }
 
     pub fn new(job: &Job, record_bytes: usize, capacity: usize, counters: &'static Counters) -> Option<Self> {
@@ -147,6 +159,16 @@ impl BatchBuffer {
         self.trace.open(records, self.trace.len() + room);
         self.trace.push(GatherEntry { record, place: found.unwrap_or(0) }, order);
         Ok(found)
+    }
+
+    /// Ends a round, and says how much has yet to be requested.
+    pub fn end_round(&mut self) -> Wants {
+        self.trace.end_round();
+        match self.trace.unrequested() {
+            0 => Wants::None,
+            wants if wants * STRAGGLERS_DIVISOR < self.trace.len() => Wants::Stragglers,
+            _ => Wants::Many,
+        }
     }
 
     /// Queues requests for what the round wanted. False if that was nothing.

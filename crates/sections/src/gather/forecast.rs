@@ -16,7 +16,7 @@ use farside_governor::backoff::Backoff;
 use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::trace::NEAR_ENTRIES;
 use crate::buffers::pipeline::Pipeline;
-use crate::buffers::{Ahead, Batched, Miss};
+use crate::buffers::{Ahead, Batched, Miss, Wants};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
@@ -211,10 +211,10 @@ impl Batched for Forecast {
             return self.spare.extend(old);
         }
         let records = (self.last.0 * iterations / self.last.1).max(iterations);
-        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers, self.filling.stages().len());
         let capacity = BatchBuffer::capacity_for(records, most);
         let mut batch = old.filter(|old| old.suits(records, most));
-        // A buffer that is too small overflows, and later batches are shorter. Without one, the gather would wait for every fetch.
+        // A smaller buffer makes the batch shorter. Without one, the gather would wait for every fetch.
         let mut capacities = std::iter::successors(Some(capacity), |&it| (it / 2 >= MIN_RECORDS).then_some(it / 2));
         if batch.is_none() {
             batch = capacities.find_map(|it| BatchBuffer::new(self.job, self.record_bytes, it, self.counters));
@@ -224,6 +224,16 @@ impl Batched for Forecast {
             (batch.iterations, batch.overflowed) = (iterations, false);
         }
         self.set_filling(batch);
+    }
+
+    fn room_iterations(&self) -> usize {
+        self.filling.as_ref().map_or(usize::MAX, |batch| batch.room_iterations(self.last.0, self.last.1))
+    }
+
+    fn shorten(&mut self, iterations: usize) {
+        if let Some(batch) = &mut *self.filling {
+            batch.iterations = iterations;
+        }
     }
 
     fn select(&mut self, stage: usize) -> bool {
@@ -238,8 +248,13 @@ impl Batched for Forecast {
         self.filling.as_mut().is_some_and(|batch| batch.request(None))
     }
 
-    /// The slice never looks at a forecast's records, so the stragglers of all its rounds can go together.
+    fn end_round(&mut self) -> Wants {
+        self.filling.as_mut().map_or(Wants::None, BatchBuffer::end_round)
+    }
+
+    /// The slice never looks at a forecast's records, so the wants of all its rounds can go together.
     fn can_wait(&self) -> bool {
+        switch!("X_LAST", 1) == 1 ||
         self.filling.as_ref().is_some_and(|batch| 2 * batch.trace.unrequested() < batch.trace.len())
     }
 

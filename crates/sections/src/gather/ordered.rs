@@ -13,7 +13,7 @@ use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::claimed::ClaimedLines;
 use super::forecast::Forecast;
 use crate::buffers::pipeline::Pipeline;
-use crate::buffers::{Ahead, Batched, Buffer, Miss, Served};
+use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, Wants};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
@@ -26,6 +26,8 @@ pub(crate) struct OrderedGather {
     /// How many the nest has.
     gathers: usize,
     batch: Pipeline<BatchBuffer>,
+    /// How many iterations the batch that began last has room for.
+    room_iterations: usize,
     forecast: Option<Forecast>,
     runs: Runs,
     /// Made once its accesses are known to alternate between objects.
@@ -57,6 +59,7 @@ impl OrderedGather {
             record_bytes,
             gathers,
             batch: Pipeline::new(batch),
+            room_iterations: usize::MAX,
             forecast,
             runs,
             claimed: None,
@@ -168,8 +171,9 @@ impl Batched for OrderedGather {
     fn begin_batch(&mut self, iterations: usize) {
         self.stop_following();
         let last = self.batch.of_loop();
-        let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last.iterations.max(1);
-        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
+        let (last_records, last_iterations) = (last.used(), last.iterations.max(1));
+        let records = if last.overflowed { 3 } else { 1 } * last_records * iterations / last_iterations;
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers, self.batch.stages().len());
         if !self.batch.suits(records, most) {
             let capacity = BatchBuffer::capacity_for(records, most);
             BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters)
@@ -179,7 +183,16 @@ impl Batched for OrderedGather {
         }
         self.batch.empty(records + records / 4);
         (self.batch.iterations, self.batch.overflowed) = (iterations, false);
+        self.room_iterations = self.batch.room_iterations(last_records, last_iterations);
         self.forecast.iter_mut().for_each(Forecast::reclaim);
+    }
+
+    fn room_iterations(&self) -> usize {
+        self.room_iterations
+    }
+
+    fn shorten(&mut self, iterations: usize) {
+        self.batch.iterations = iterations;
     }
 
     fn select(&mut self, stage: usize) -> bool {
@@ -202,6 +215,10 @@ impl Batched for OrderedGather {
 
     fn promote(&mut self) {
         self.batch.promote(|batch| batch.show_to(&self.handles));
+    }
+
+    fn end_round(&mut self) -> Wants {
+        self.batch.end_round()
     }
 
     fn send(&mut self) -> bool {

@@ -128,13 +128,18 @@ impl Trace {
         (entries[len], orders[len]) = (entry, order);
     }
 
-    /// Ends a round. The caller gives each of the entries that it has added a place, unless it has one.
+    /// Ends a round, whose entries may be requested with a later one's.
+    pub fn end_round(&mut self) {
+        if self.first_round == 0 {
+            self.first_round = self.len();
+        }
+    }
+
+    /// Ends a round. The caller gives each of the entries that have not been requested a place, unless it has one.
     pub fn take_round(&mut self) -> &mut [GatherEntry] {
+        self.end_round();
         let round = self.requested..self.len();
         self.requested = round.end;
-        if round.start == 0 {
-            self.first_round = round.end;
-        }
         self.head().room = 0;
         &mut self.parts().0[round]
     }
@@ -145,6 +150,7 @@ impl Trace {
             return;
         }
         (self.head().len, self.head().room) = (self.requested, 0);
+        self.first_round = self.first_round.min(self.requested);
         let (mut later, rounds) = (std::mem::take(&mut self.later), self.first_round..self.requested);
         let (entries, orders) = self.parts();
         later.extend(rounds.map(|entry| (orders[entry], entries[entry])));

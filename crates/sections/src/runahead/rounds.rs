@@ -7,18 +7,22 @@ use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
 use farside_governor::batch::{Batch, Outcome};
 
 use super::group_prefetch::GroupPrefetch;
-use crate::buffers::BufferMemory;
+use crate::buffers::{BufferMemory, copy};
 use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MAX_ROUNDS: usize = 64;
 /// The most suspended iterations. No gather has more records for them to wait for.
 const MAX_CONTEXTS: usize = 64 << 10;
+/// The room for the contexts of a batch's stragglers is one part in this many of that for all.
+const SMALL_ROOM_DIVISOR: usize = 16;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Phase {
     Running,
+    /// Its last round wanted only stragglers, which wait to be requested with another batch's long round.
+    Holding,
     /// It waits for what its last round wanted, and then runs another.
     Fetching,
     /// It has wanted everything, though that may not have arrived.
@@ -70,14 +74,44 @@ impl Rounds {
         (self.needed_bytes, self.outcome) = (earlier.needed_bytes, earlier.outcome);
     }
 
-    /// Takes the room for contexts from a batch that is over, unless it has some.
-    pub fn inherit_memory(&mut self, over: &mut Self) {
-        self.memory = self.memory.take().or_else(|| over.memory.take());
+    /// Takes the room for contexts from another batch, if that has more and is over or down to its stragglers. So one large room
+    /// serves all batches, and is still in the processor's cache. The next batch must then begin.
+    pub fn inherit_memory(&mut self, job: &Job, other: &mut Self) {
+        if other.memory_bytes() <= self.memory_bytes() || other.phase == Phase::Running {
+            return;
+        }
+        if other.phase != Phase::Done {
+            let small_bytes = other.memory_bytes() / SMALL_ROOM_DIVISOR;
+            // The stragglers must not come to the end of their room, and so must not multiply.
+            let least_bytes = other.suspended.len() + other.descriptor().context_bytes as usize;
+            if other.descriptor().fan_out != FanOut::One || least_bytes > small_bytes {
+                return;
+            }
+            if self.memory_bytes() < least_bytes {
+                self.memory = BufferMemory::new(job, small_bytes);
+            }
+            let Some(start) = self.memory.as_ref().map(BufferMemory::address) else { return };
+            // SAFETY: the contexts lie in the other's memory, and this one has room for them.
+            unsafe { copy(other.suspended.start, start, other.suspended.len()) };
+            other.suspended = start..start + other.suspended.len();
+        }
+        std::mem::swap(&mut self.memory, &mut other.memory);
     }
+
+    fn memory_bytes(&self) -> usize {
+        self.memory.as_ref().map_or(0, BufferMemory::bytes)
+    }
+
+    pub fn round(&self) -> usize { self.round }
 
     /// Whether its loads have depended on each other for more than two rounds.
     pub fn is_chain(&self) -> bool {
         self.round >= 2
+    }
+
+    /// Whether it has taken so many rounds that a further batch ahead would give its stragglers more rounds to travel with.
+    pub fn is_long_chain(&self) -> bool {
+        self.round >= 4
     }
 
     fn descriptor(&self) -> &'static SliceDescriptor {
@@ -96,9 +130,8 @@ impl Rounds {
             && (self.past_end || self.outcome.end.is_none())
     }
 
-    /// Begins a batch, whose contexts may take `room_bytes`.
-    pub fn begin(&mut self, job: &Job, Batch { iterations, past_end, fuel, .. }: Batch, room_bytes: usize) {
-        self.make_room(job, iterations, room_bytes);
+    /// Begins a batch, for which room has been made.
+    pub fn begin(&mut self, Batch { iterations, past_end, fuel, .. }: Batch) {
         self.group_prefetch.begin(iterations);
         (self.past_end, self.fuel, self.round, self.needed_bytes) = (past_end, fuel.cast_signed() as i64, 0, 0);
         self.outcome = Outcome { visited: iterations, ..Outcome::default() };
@@ -106,7 +139,8 @@ impl Rounds {
         (self.phase, self.at, self.waiting, self.suspended) = (Phase::Running, 0, 0..0, start..start);
     }
 
-    fn make_room(&mut self, job: &Job, iterations: usize, room_bytes: usize) {
+    /// Makes room for a batch's contexts, which may take `room_bytes`. Returns how many iterations that is likely to do for.
+    pub fn make_room(&mut self, job: &Job, iterations: usize, room_bytes: usize) -> usize {
         let context_bytes = self.descriptor().context_bytes as usize;
         let expected_bytes = self.needed_bytes * iterations / self.outcome.visited.max(1);
         let wanted_bytes = if self.descriptor().fan_out == FanOut::One { 0 } else { expected_bytes };
@@ -119,6 +153,7 @@ impl Rounds {
             let mut sizes = std::iter::successors(Some(bytes), |&bytes| (bytes > PAGE_BYTES).then_some(bytes / 2));
             self.memory = sizes.find_map(|bytes| BufferMemory::new(job, self.parts() * bytes));
         }
+        (self.part_bytes() * iterations).checked_div(expected_bytes).unwrap_or(usize::MAX)
     }
 
     /// A round writes its contexts over those that it has resumed, which are still in the processor's cache. If it may
@@ -128,7 +163,7 @@ impl Rounds {
     }
 
     fn part_bytes(&self) -> usize {
-        self.memory.as_ref().map_or(0, |memory| memory.bytes() / self.parts())
+        self.memory_bytes() / self.parts()
     }
 
     pub fn next_round(&mut self) {
