@@ -35,10 +35,6 @@
 //!
 //! This crate knows nothing of profiles or plans, and nothing of how lines are mapped.
 
-macro_rules! switch { ($name:literal, $default:expr) => {{
-    static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-    *VALUE.get_or_init(|| std::env::var($name).ok().and_then(|v| v.parse().ok()).unwrap_or($default))
-}}}
 mod boundaries;
 mod buffer_policy;
 mod buffers;

@@ -45,11 +45,7 @@ impl BufferMemory {
             // Early threads can take all that there is to borrow, and the budget may shrink afterwards.
             let is_modest = !would_exceed(Use::BuffersWithReserve) || bytes <= job.most_bytes(Use::Trifle);
             if is_modest { job.cache.buffers.borrow_from_reserve(bytes) } else { job.cache.buffers.borrow(bytes) }
-        });
-        if switch!("X_TRACE", 0) == 1 {
-            eprintln!("X memory {} held {} {}", bytes >> 10, held_bytes.load(Relaxed) >> 10, buffer.is_some());
-        }
-        let buffer = buffer?;
+        })?;
         held_bytes.fetch_add(buffer.bytes(), Relaxed);
         PINNED.expire(job.cache, job.now());
         Some(Self { buffer, held_bytes })

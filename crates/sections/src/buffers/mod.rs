@@ -81,7 +81,7 @@ pub(crate) trait Growing {
 
 /// What a runahead slice fills, a batch of iterations at a time.
 ///
-/// For each batch the frame calls `begin_batch`; then `send` and `receive` once a round; and then `seal`.
+/// For each batch the frame calls `begin_batch`; then `end_round`, `send` and `receive` once a round; and then `seal`.
 pub(crate) trait Batched {
     /// The slice is about to run over this many iterations.
     fn begin_batch(&mut self, iterations: usize);
@@ -107,7 +107,7 @@ pub(crate) trait Batched {
         Wants::Many
     }
 
-    /// Whether what the last round wanted had better go with a later one, if there will be one.
+    /// Whether the slice never looks at what it wants here. That is then requested after its last round, all at once.
     fn can_wait(&self) -> bool {
         false
     }

@@ -7,6 +7,7 @@
 //!
 //! The loop is only a part of a batch's work, and too short to hide a chain of rounds. A slice that follows chains works on two
 //! batches, so that the long first rounds of one fill the waits of the other's stragglers (journal/sections-two-batches-ahead.md).
+//! Stragglers cost a send to each lender however few they are, so while there is time they wait for the other batch's next round.
 
 use std::ptr::NonNull;
 
@@ -16,8 +17,8 @@ use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
-use crate::buffers::{Batched, Wants};
 use crate::buffers::pipeline::LOOP_STAGE;
+use crate::buffers::{Batched, Wants};
 use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
@@ -31,8 +32,6 @@ const INTERVALS: i64 = 48;
 const MIN_SHARING_AHEAD_ITERATIONS: usize = 512;
 /// How many batches a slice that follows chains is ahead of its loop.
 const CHAIN_DEPTH: usize = 2;
-/// The same if the chains are long, as those of a hash table's stragglers are.
-const LONG_CHAIN_DEPTH: usize = 3;
 /// The length of a step, which takes about as long as a round trip.
 const STEP_ITERATIONS: usize = 4096;
 
@@ -112,17 +111,10 @@ impl RunningFrame<'_> {
         let outcome = slice.rounds.outcome;
         let goes_on = outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on();
         slice.depth = if goes_on && may_deepen && slice.rounds.is_chain() && slice.deepening.take_chance() {
-            // A further stage shortens the batches, which must still be worth running ahead.
-            let has_room = slice.rounds.stages().len() > LONG_CHAIN_DEPTH || outcome.visited >= 2 * STEP_ITERATIONS;
-            if slice.rounds.is_long_chain() && has_room { switch!("X_DEPTH", LONG_CHAIN_DEPTH) } else { CHAIN_DEPTH }
-        } else if goes_on && may_deepen && slice.deepening.take_chance() {
-            switch!("X_FLAT", 1)
+            CHAIN_DEPTH
         } else {
             goes_on.into()
         };
-        if switch!("X_TRACE", 0) == 1 {
-            eprintln!("X batch {} rounds {} full {} end {} ahead {} depth {}", outcome.visited, slice.rounds.round() + 1, outcome.full, outcome.end.is_some(), slice.ahead, slice.depth);
-        }
         slice.ahead = slice.ahead.min(slice.depth);
         slice.open(outcome, if goes_on { INTERVALS } else { 1 });
         frame.begin_ahead(runahead);
@@ -138,7 +130,7 @@ impl RunningFrame<'_> {
                 continue;
             }
             if phase == Phase::Holding {
-                frame.release_stragglers(runahead);
+                frame.request_stragglers(runahead);
                 frame.job.cache.lane().flush();
                 continue;
             }
@@ -152,8 +144,10 @@ impl RunningFrame<'_> {
                     self.frame().job.cache.lane().poll();
                 }
                 // The round trips are too long for the work at hand, so none may be put off.
-                if switch!("X_RELEASE", 1) == 1 && self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
-                    self.frame().release_held(runahead, usize::MAX);
+                if self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived())
+                    && self.frame().request_held(runahead)
+                {
+                    self.frame().job.cache.lane().flush();
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
                 self.frame().drop_failed_reads(runahead);
@@ -173,13 +167,13 @@ impl RunningFrame<'_> {
         if slice.rounds.stages()[1..=slice.ahead].iter().any(|rounds| rounds.phase == Phase::Fetching) {
             frame.job.cache.lane().poll();
         }
-        let (ahead, mut has_moved, mut requested) = (slice.ahead, false, Wants::None);
+        let (ahead, mut has_moved, mut has_requested) = (slice.ahead, false, false);
         for stage in 1..=ahead {
             let frame = self.frame();
             let slice = &frame.runaheads.slices[runahead];
             // A step may have made it give up.
             if stage > slice.ahead
-                || matches!(slice.rounds.stages()[stage].phase, Phase::Done | Phase::Holding)
+                || slice.rounds.stages()[stage].phase == Phase::Done
                 || !frame.select(runahead, stage)
             {
                 continue;
@@ -191,14 +185,16 @@ impl RunningFrame<'_> {
             }
             if frame.runaheads.slices[runahead].rounds.phase == Phase::Running {
                 has_moved = true;
-                requested = requested.max(self.run(runahead, iterations, false));
+                has_requested |= self.run(runahead, iterations, false);
             }
             self.frame().select(runahead, LOOP_STAGE);
         }
-        // Stragglers travel with any other round that leaves. Those of the loop's next batch cannot wait for one.
+        // One batch's stragglers travel with the other's round. Those of the loop's next batch have no time to wait for one.
         let frame = self.frame();
-        let last_stage = if requested >= (if switch!("X_ANY", 1) == 1 { Wants::Stragglers } else { Wants::Many }) { usize::MAX } else { switch!("X_FREE", 1) };
-        if !frame.release_held(runahead, last_stage) && requested != Wants::None {
+        let slice = &frame.runaheads.slices[runahead];
+        let is_due = slice.ahead > 0 && slice.rounds.stages()[LOOP_STAGE + 1].phase == Phase::Holding;
+        if has_requested || is_due {
+            frame.request_held(runahead);
             frame.job.cache.lane().flush();
         }
         has_moved
@@ -206,13 +202,13 @@ impl RunningFrame<'_> {
 
     /// Runs a round of the loop's own batch, and sends its requests.
     fn run_round(&mut self, runahead: usize, from_loop: bool) {
-        if self.run(runahead, usize::MAX, from_loop) != Wants::None {
+        if self.run(runahead, usize::MAX, from_loop) {
             self.frame().job.cache.lane().flush();
         }
     }
 
-    /// Runs a step of about `iterations`. If that has ended the round, it returns what it has queued requests for.
-    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) -> Wants {
+    /// Runs a step of about `iterations`. True if that has ended the round, and queued requests for what it wanted.
+    fn run(&mut self, runahead: usize, iterations: usize, from_loop: bool) -> bool {
         let reader = self.reader;
         let (stacks, epoch) = reader.runahead();
         let frame = self.frame();
@@ -231,20 +227,20 @@ impl RunningFrame<'_> {
 
         let frame = self.frame();
         if !frame.runaheads.returned() {
-            return Wants::None;
+            return false;
         }
         // Nobody waits for what a later stage wants. So it must go where the loop cannot see it, also in a section that is new.
         let may_send =
             stage == LOOP_STAGE || stage <= frame.runaheads.slices[runahead].ahead && frame.select(runahead, stage);
         let wants = if may_send { frame.end_round(runahead) } else { Wants::None };
         let rounds = &mut frame.runaheads.slices[runahead].rounds.stages_mut()[stage];
-        if wants == Wants::Stragglers && stage != LOOP_STAGE && !rounds.is_last() && switch!("X_HOLD", 1) == 1 {
+        if wants == Wants::Stragglers && stage != LOOP_STAGE && !rounds.is_last() {
             rounds.phase = Phase::Holding;
-            return Wants::None;
+            return false;
         }
         let sent = may_send && frame.send(runahead);
         frame.runaheads.slices[runahead].rounds.stages_mut()[stage].sent(sent);
-        if sent { wants.max(Wants::Stragglers) } else { Wants::None }
+        sent
     }
 }
 
@@ -344,10 +340,10 @@ impl Frame {
     fn begin_batch(&mut self, runahead: usize, mut batch: Batch, context_room_bytes: usize) {
         self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
         let slice = &mut self.runaheads.slices[runahead];
-        slice.prepare_rounds(self.job);
+        slice.prepare_rounds();
         let contexts_room = slice.rounds.make_room(self.job, batch.iterations, context_room_bytes);
         let room = self.fed_by(runahead).map(|buffers| buffers.room_iterations()).fold(contexts_room, usize::min);
-        if room < batch.iterations && !batch.is_local && switch!("X_CUT", 1) == 1 {
+        if room < batch.iterations && !batch.is_local {
             batch.iterations = room.max(MIN_ITERATIONS);
             self.fed_by(runahead).for_each(|buffers| buffers.shorten(batch.iterations));
         }
@@ -366,30 +362,27 @@ impl Frame {
         needed
     }
 
-    /// If a batch up to `last_stage` holds stragglers, sends those of all batches, and returns true.
-    fn release_held(&mut self, runahead: usize, last_stage: usize) -> bool {
-        let is_holding = |frame: &Self, stage: usize| {
-            let slice = &frame.runaheads.slices[runahead];
-            stage <= slice.ahead && slice.rounds.stages()[stage].phase == Phase::Holding
-        };
-        let ahead = self.runaheads.slices[runahead].ahead;
-        if !(1..=ahead.min(last_stage)).any(|stage| is_holding(self, stage)) {
-            return false;
-        }
-        for stage in 1..=ahead {
-            if is_holding(self, stage) && self.select(runahead, stage) {
-                self.release_stragglers(runahead);
+    /// Queues requests for the stragglers that the batches ahead hold. False if there are none.
+    fn request_held(&mut self, runahead: usize) -> bool {
+        let mut has_requested = false;
+        for stage in 1..=self.runaheads.slices[runahead].ahead {
+            let slice = &self.runaheads.slices[runahead];
+            if stage <= slice.ahead
+                && slice.rounds.stages()[stage].phase == Phase::Holding
+                && self.select(runahead, stage)
+            {
+                has_requested |= self.request_stragglers(runahead);
                 self.select(runahead, LOOP_STAGE);
             }
         }
-        self.job.cache.lane().flush();
-        true
+        has_requested
     }
 
     /// Queues requests for the stragglers that the selected batch holds.
-    fn release_stragglers(&mut self, runahead: usize) {
+    fn request_stragglers(&mut self, runahead: usize) -> bool {
         let sent = self.send(runahead);
         self.runaheads.slices[runahead].rounds.sent(sent);
+        sent
     }
 
     /// Queues requests for what a round wanted. False if it wanted nothing.

@@ -52,13 +52,12 @@ impl BatchBuffer {
         (capacity / 16).max(MIN_RECORDS / 4)
     }
 
-    /// The largest batch that the budget allows each of a nest's `gathers`. Their part is for two batches. A third is
-    /// not counted, as the room for contexts is seldom full; further `stages` make all batches shorter.
-    pub fn most_records(job: &Job, record_bytes: usize, gathers: usize, stages: usize) -> usize {
+    /// The largest batch that the budget allows each of a nest's `gathers`. A gather may have two.
+    pub fn most_records(job: &Job, record_bytes: usize, gathers: usize) -> usize {
         /// A record's entry, order and offset, and its share of the table.
         const BOOKKEEPING_BYTES: usize = 26;
-        let batch_bytes = job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (stages - 1).max(2);
-        let records = batch_bytes / (BOOKKEEPING_BYTES + record_bytes);
+        let records =
+            job.gather_bytes(gathers, PINNED.needed_bytes(job.now())) / (2 * (BOOKKEEPING_BYTES + record_bytes));
         records.min(MAX_DATA_BYTES / record_bytes).clamp(MIN_RECORDS, MAX_RECORDS)
     }
 
@@ -67,7 +66,7 @@ impl BatchBuffer {
         (records + records / 12).next_multiple_of(records.next_power_of_two().div_ceil(64)).clamp(MIN_RECORDS, most)
     }
 
-    /// How many iterations it has room for, if an earlier batch of so many `iterations` has used so many `records`.
+    /// How many iterations it has room for, if an earlier batch of so many `iterations` has wanted so many `records`.
     pub fn room_iterations(&self, records: usize, iterations: usize) -> usize {
         let room_records = self.capacity - self.capacity / SLACK_DIVISOR;
         (room_records * iterations).checked_div(records).unwrap_or(usize::MAX)
@@ -108,6 +107,11 @@ impl BatchBuffer {
     /// The records that its batch needed.
     pub fn used(&self) -> usize {
         self.records.used().max(self.trace.len())
+    }
+
+    /// Those of them that its slice accounts for. A loop's misses may fill any buffer, however short its batch.
+    pub fn wanted(&self) -> usize {
+        self.used().min(self.trace.len() + self.trace.len() / 8)
     }
 
     /// Forgets every record, and makes room for about `records`.

@@ -211,7 +211,7 @@ impl Batched for Forecast {
             return self.spare.extend(old);
         }
         let records = (self.last.0 * iterations / self.last.1).max(iterations);
-        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers, self.filling.stages().len());
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
         let capacity = BatchBuffer::capacity_for(records, most);
         let mut batch = old.filter(|old| old.suits(records, most));
         // A smaller buffer makes the batch shorter. Without one, the gather would wait for every fetch.
@@ -254,8 +254,7 @@ impl Batched for Forecast {
 
     /// The slice never looks at a forecast's records, so the wants of all its rounds can go together.
     fn can_wait(&self) -> bool {
-        switch!("X_LAST", 1) == 1 ||
-        self.filling.as_ref().is_some_and(|batch| 2 * batch.trace.unrequested() < batch.trace.len())
+        true
     }
 
     fn seal(&mut self) {

@@ -171,9 +171,9 @@ impl Batched for OrderedGather {
     fn begin_batch(&mut self, iterations: usize) {
         self.stop_following();
         let last = self.batch.of_loop();
-        let (last_records, last_iterations) = (last.used(), last.iterations.max(1));
-        let records = if last.overflowed { 3 } else { 1 } * last_records * iterations / last_iterations;
-        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers, self.batch.stages().len());
+        let (last_wanted, last_iterations) = (last.wanted(), last.iterations.max(1));
+        let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last_iterations;
+        let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
         if !self.batch.suits(records, most) {
             let capacity = BatchBuffer::capacity_for(records, most);
             BatchBuffer::new(self.job, self.record_bytes, capacity, self.counters)
@@ -183,7 +183,7 @@ impl Batched for OrderedGather {
         }
         self.batch.empty(records + records / 4);
         (self.batch.iterations, self.batch.overflowed) = (iterations, false);
-        self.room_iterations = self.batch.room_iterations(last_records, last_iterations);
+        self.room_iterations = self.batch.room_iterations(last_wanted, last_iterations);
         self.forecast.iter_mut().for_each(Forecast::reclaim);
     }
 

@@ -7,15 +7,13 @@ use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
 use farside_governor::batch::{Batch, Outcome};
 
 use super::group_prefetch::GroupPrefetch;
-use crate::buffers::{BufferMemory, copy};
+use crate::buffers::BufferMemory;
 use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MAX_ROUNDS: usize = 64;
 /// The most suspended iterations. No gather has more records for them to wait for.
 const MAX_CONTEXTS: usize = 64 << 10;
-/// The room for the contexts of a batch's stragglers is one part in this many of that for all.
-const SMALL_ROOM_DIVISOR: usize = 16;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -74,44 +72,14 @@ impl Rounds {
         (self.needed_bytes, self.outcome) = (earlier.needed_bytes, earlier.outcome);
     }
 
-    /// Takes the room for contexts from another batch, if that has more and is over or down to its stragglers. So one large room
-    /// serves all batches, and is still in the processor's cache. The next batch must then begin.
-    pub fn inherit_memory(&mut self, job: &Job, other: &mut Self) {
-        if other.memory_bytes() <= self.memory_bytes() || other.phase == Phase::Running {
-            return;
-        }
-        if other.phase != Phase::Done {
-            let small_bytes = other.memory_bytes() / SMALL_ROOM_DIVISOR;
-            // The stragglers must not come to the end of their room, and so must not multiply.
-            let least_bytes = other.suspended.len() + other.descriptor().context_bytes as usize;
-            if other.descriptor().fan_out != FanOut::One || least_bytes > small_bytes {
-                return;
-            }
-            if self.memory_bytes() < least_bytes {
-                self.memory = BufferMemory::new(job, small_bytes);
-            }
-            let Some(start) = self.memory.as_ref().map(BufferMemory::address) else { return };
-            // SAFETY: the contexts lie in the other's memory, and this one has room for them.
-            unsafe { copy(other.suspended.start, start, other.suspended.len()) };
-            other.suspended = start..start + other.suspended.len();
-        }
-        std::mem::swap(&mut self.memory, &mut other.memory);
+    /// Takes the room for contexts from a batch that is over, unless it has some.
+    pub fn inherit_memory(&mut self, over: &mut Self) {
+        self.memory = self.memory.take().or_else(|| over.memory.take());
     }
-
-    fn memory_bytes(&self) -> usize {
-        self.memory.as_ref().map_or(0, BufferMemory::bytes)
-    }
-
-    pub fn round(&self) -> usize { self.round }
 
     /// Whether its loads have depended on each other for more than two rounds.
     pub fn is_chain(&self) -> bool {
         self.round >= 2
-    }
-
-    /// Whether it has taken so many rounds that a further batch ahead would give its stragglers more rounds to travel with.
-    pub fn is_long_chain(&self) -> bool {
-        self.round >= 4
     }
 
     fn descriptor(&self) -> &'static SliceDescriptor {
@@ -153,7 +121,9 @@ impl Rounds {
             let mut sizes = std::iter::successors(Some(bytes), |&bytes| (bytes > PAGE_BYTES).then_some(bytes / 2));
             self.memory = sizes.find_map(|bytes| BufferMemory::new(job, self.parts() * bytes));
         }
-        (self.part_bytes() * iterations).checked_div(expected_bytes).unwrap_or(usize::MAX)
+        // Inner loops differ too much in length for the last batch to tell.
+        let room_iterations = (self.part_bytes() * iterations).checked_div(expected_bytes);
+        room_iterations.filter(|_| self.descriptor().fan_out == FanOut::One).unwrap_or(usize::MAX)
     }
 
     /// A round writes its contexts over those that it has resumed, which are still in the processor's cache. If it may
@@ -163,7 +133,7 @@ impl Rounds {
     }
 
     fn part_bytes(&self) -> usize {
-        self.memory_bytes() / self.parts()
+        self.memory.as_ref().map_or(0, |memory| memory.bytes() / self.parts())
     }
 
     pub fn next_round(&mut self) {
