@@ -34,7 +34,7 @@ fn a_slice_that_follows_chains_runs_two_batches_ahead() {
 
     let (simple, mut rng) = (simple_loop(Kind::Gather, Effect::Load, 0.0), fastrand::Rng::with_seed(1));
     let mut nest = Loop::new(vec![Section { runahead: 0, ..simple.sections[0] }], simple.accesses.into());
-    nest.links = LINKS;
+    nest.links = |_| LINKS;
     let chains = Vec::from_iter((0..1_500_000).map(|_| rng.usize(..values.len())));
     let steps: Vec<Step> = chains.iter().map(|chain| (0, far.range().start + chain * CHAIN_BYTES)).collect();
     let (mut at, mut upsets, mut last_batches) = (0, 0, [0; 2]);

@@ -7,6 +7,7 @@ use farside_abi::{GatherEntry, MAX_WIDTH, Order};
 use super::records::{MAX_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
+use super::windows::Windows;
 use crate::buffers::Wants;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
@@ -30,10 +31,16 @@ pub(crate) struct BatchBuffer {
     pub trace: Trace,
     /// The records that nobody foresaw.
     table: Table,
-    pub records: Records,
+    records: Records,
+    /// Those of its stragglers, if it is to fetch any.
+    pub(super) windows: Option<Windows>,
+    /// Where a record may start, to lie in the claimed range that the slice has last asked about.
+    claimed_starts: Range<usize>,
     /// The iterations of its batch, and whether that ran out of room.
     pub iterations: usize,
     pub overflowed: bool,
+    /// A round of that batch has wanted only stragglers.
+    pub has_stragglers: bool,
     /// Last, so that it outlives the requests.
     _memory: BufferMemory,
 }
@@ -90,8 +97,11 @@ impl BatchBuffer {
                 trace: Trace::new(start, capacity),
                 table: Table::new(start + table, Self::table_records(capacity)),
                 records: Records::new(job, start + records, capacity, record_bytes, false, counters)?,
+                windows: None,
+                claimed_starts: 0..0,
                 iterations: 0,
                 overflowed: false,
+                has_stragglers: false,
                 _memory: memory,
             }
         };
@@ -117,6 +127,8 @@ impl BatchBuffer {
     /// Forgets every record, and makes room for about `records`.
     pub fn empty(&mut self, records: usize) {
         self.records.clear();
+        self.windows.iter_mut().for_each(Windows::clear);
+        (self.claimed_starts, self.has_stragglers) = (0..0, false);
         self.trace.clear();
         self.table.reset(Self::table_records(records));
     }
@@ -151,8 +163,8 @@ impl BatchBuffer {
     /// Finds a record for the slice, or wants it. Either way it is then the trace's last. It may want those that start
     /// in `records` by itself.
     pub fn access_ahead(&mut self, record: usize, order: Order, records: &Range<usize>) -> Result<Option<usize>, Full> {
-        let found = self.look_up(record);
-        if self.trace.is_sealed() || self.trace.last().is_some_and(|last| last.record == record && last.place == 0) {
+        let mut found = self.look_up(record);
+        if self.trace.is_sealed() || self.trace.has_just_wanted(record, order) {
             return Ok(found);
         }
         let room = self.room();
@@ -160,7 +172,12 @@ impl BatchBuffer {
             self.overflowed = true;
             return Err(Full);
         }
-        self.trace.open(records, self.trace.len() + room);
+        self.claimed_starts = records.clone();
+        match self.windows.as_mut().filter(|windows| !windows.is_empty()) {
+            // The trace stays closed, so that the slice asks here for each record.
+            Some(windows) => found = windows.find(record, self.records.record_bytes(), order),
+            None => self.trace.open(records, self.trace.len() + room),
+        }
         self.trace.push(GatherEntry { record, place: found.unwrap_or(0) }, order);
         Ok(found)
     }
@@ -168,6 +185,10 @@ impl BatchBuffer {
     /// Ends a round, and says how much has yet to be requested.
     pub fn end_round(&mut self) -> Wants {
         self.trace.end_round();
+        self.wants()
+    }
+
+    fn wants(&self) -> Wants {
         match self.trace.unrequested() {
             0 => Wants::None,
             wants if wants * STRAGGLERS_DIVISOR < self.trace.len() => Wants::Stragglers,
@@ -177,30 +198,71 @@ impl BatchBuffer {
 
     /// Queues requests for what the round wanted. False if that was nothing.
     pub fn request(&mut self, source: Option<&mut dyn Source>) -> bool {
-        let wants = self.trace.take_round();
-        if let Some(source) = source {
-            let unpredicted = source.serve(wants);
-            let mut rest: Vec<_> = unpredicted.iter().map(|&index| wants[index]).collect();
-            self.records.request(&mut rest, drop);
-            unpredicted.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
-        } else {
-            self.records.request_loosely(wants);
+        let are_stragglers = self.wants() == Wants::Stragglers;
+        self.has_stragglers |= are_stragglers;
+        let mut has_windows = false;
+        if let Some(windows) = &mut self.windows {
+            let (wants, orders) = self.trace.unrequested_entries();
+            if are_stragglers && windows.has_room_for(wants.len()) {
+                windows.request(wants, orders, &self.claimed_starts);
+            }
+            has_windows = !windows.is_empty();
         }
+        let wants = self.trace.take_round();
+        let unplaced: Vec<usize> = match source {
+            Some(source) => source.serve(wants),
+            None if has_windows => (0..wants.len()).filter(|&index| wants[index].place == 0).collect(),
+            None => {
+                self.records.request_loosely(wants);
+                return !wants.is_empty();
+            }
+        };
+        let mut rest: Vec<_> = unplaced.iter().map(|&index| wants[index]).collect();
+        self.records.request(&mut rest, drop);
+        unplaced.into_iter().zip(rest).for_each(|(index, entry)| wants[index] = entry);
         !wants.is_empty()
     }
 
-    /// Fetches records that the slice did not foresee. A slice that has not sealed the trace by now never will.
-    pub fn fetch(&mut self, records: impl Iterator<Item = usize>) {
+    fn all_records(&self) -> impl Iterator<Item = &Records> {
+        std::iter::once(&self.records).chain(self.windows.as_ref().map(|windows| &windows.records))
+    }
+
+    /// Whether all that was requested is there.
+    pub fn has_arrived(&self) -> bool {
+        self.all_records().all(Records::has_arrived)
+    }
+
+    /// See [`Records::has_failed`].
+    pub fn has_failed(&self) -> bool {
+        self.all_records().any(Records::has_failed)
+    }
+
+    /// See [`Records::unversioned`].
+    pub fn is_unversioned(&self) -> bool {
+        self.all_records().any(|records| records.unversioned)
+    }
+
+    /// Waits for what was requested.
+    pub fn wait(&mut self) {
+        self.records.wait();
+        if let Some(windows) = &mut self.windows {
+            windows.records.wait();
+        }
+    }
+
+    /// Fetches records that the slice did not foresee, of which the loop is at `needed`. A slice that has not sealed the trace by now
+    /// never will.
+    pub fn fetch(&mut self, needed: usize, records: impl Iterator<Item = usize>) {
+        self.records.need(needed);
         let known = self.table.len();
         records.for_each(|record| _ = self.table.add(record));
         self.records.request(&mut self.table.records()[known..], drop);
-        self.records.wait();
-        self.trace.seal();
+        self.seal();
     }
 
     /// Lets the loop use what the slice has requested.
     pub fn seal(&mut self) {
-        self.records.wait();
+        self.wait();
         self.trace.seal();
     }
 }

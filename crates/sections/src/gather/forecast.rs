@@ -200,7 +200,7 @@ impl Forecast {
     }
 
     pub fn is_unversioned(&self) -> bool {
-        self.batches().any(|batch| batch.records.unversioned)
+        self.batches().any(BatchBuffer::is_unversioned)
     }
 }
 
@@ -269,10 +269,10 @@ impl Batched for Forecast {
     }
 
     fn has_arrived(&self) -> bool {
-        self.filling.as_ref().is_none_or(|batch| batch.records.has_arrived())
+        self.filling.as_ref().is_none_or(BatchBuffer::has_arrived)
     }
 
     fn receive(&mut self) {
-        self.filling.iter_mut().for_each(|batch| batch.records.wait());
+        self.filling.iter_mut().for_each(BatchBuffer::wait);
     }
 }

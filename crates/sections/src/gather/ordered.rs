@@ -7,11 +7,13 @@
 use std::ops::Range;
 
 use farside_abi::{MAX_WIDTH, Section};
+use farside_governor::backoff::Backoff;
 use farside_governor::runs::Runs;
 
 use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::claimed::ClaimedLines;
 use super::forecast::Forecast;
+use super::windows::{self, Windows};
 use crate::buffers::pipeline::Pipeline;
 use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, Wants};
 use crate::counters::Counters;
@@ -30,6 +32,8 @@ pub(crate) struct OrderedGather {
     room_iterations: usize,
     forecast: Option<Forecast>,
     runs: Runs,
+    /// The guess that its stragglers go on to records just behind theirs.
+    windowing: Backoff,
     /// Made once its accesses are known to alternate between objects.
     claimed: Option<ClaimedLines>,
 }
@@ -62,6 +66,7 @@ impl OrderedGather {
             room_iterations: usize::MAX,
             forecast,
             runs,
+            windowing: Backoff::default(),
             claimed: None,
         };
         gather.open_slots();
@@ -77,6 +82,19 @@ impl OrderedGather {
             forecast.stop_leading();
             self.open_slots();
         }
+    }
+
+    /// Whether the next batch is to fetch windows, by what became of the loop's.
+    fn wants_windows(&mut self) -> bool {
+        let last = self.batch.of_loop();
+        match last.windows.as_ref().and_then(Windows::have_paid) {
+            Some(true) => self.windowing.succeed(),
+            Some(false) => self.windowing.fail(),
+            None => {}
+        }
+        // A forecast has the stragglers' records already.
+        let may_have = self.forecast.is_none() && self.record_bytes <= windows::MAX_RECORD_BYTES;
+        may_have && last.has_stragglers && self.windowing.take_chance()
     }
 
     /// The record that holds an access. `None` if it is not all in the object.
@@ -97,9 +115,8 @@ impl OrderedGather {
         }
         let most_bytes = (self.batch.fetch_room() - 1) * self.record_bytes;
         let wished = self.runs.missed(&(record..record + self.record_bytes), object, most_bytes);
-        self.batch.records.need(record);
-        self.batch.fetch(wished.clone().step_by(self.record_bytes).take(wished.len() / self.record_bytes));
-        if self.batch.records.has_failed() {
+        self.batch.fetch(record, wished.clone().step_by(self.record_bytes).take(wished.len() / self.record_bytes));
+        if self.batch.has_failed() {
             let capacity = self.batch.capacity;
             self.batch.empty(capacity);
         }
@@ -154,7 +171,7 @@ impl Buffer for OrderedGather {
     }
 
     fn is_unversioned(&self) -> bool {
-        self.batch.stages().iter().any(|batch| batch.records.unversioned)
+        self.batch.stages().iter().any(BatchBuffer::is_unversioned)
             || self.forecast.as_ref().is_some_and(Forecast::is_unversioned)
     }
 
@@ -173,6 +190,7 @@ impl Batched for OrderedGather {
         let last = self.batch.of_loop();
         let (last_wanted, last_iterations) = (last.wanted(), last.iterations.max(1));
         let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last_iterations;
+        let wants_windows = self.wants_windows();
         let most = BatchBuffer::most_records(self.job, self.record_bytes, self.gathers);
         if !self.batch.suits(records, most) {
             let capacity = BatchBuffer::capacity_for(records, most);
@@ -182,6 +200,10 @@ impl Batched for OrderedGather {
             self.open_slots();
         }
         self.batch.empty(records + records / 4);
+        let (windows, capacity) = (self.batch.windows.take(), self.batch.capacity);
+        if wants_windows {
+            self.batch.windows = windows.or_else(|| Windows::new(self.job, capacity, self.counters));
+        }
         (self.batch.iterations, self.batch.overflowed) = (iterations, false);
         self.room_iterations = self.batch.room_iterations(last_wanted, last_iterations);
         self.forecast.iter_mut().for_each(Forecast::reclaim);
@@ -234,10 +256,10 @@ impl Batched for OrderedGather {
     }
 
     fn has_arrived(&self) -> bool {
-        self.batch.records.has_arrived()
+        self.batch.has_arrived()
     }
 
     fn receive(&mut self) {
-        self.batch.records.wait();
+        self.batch.wait();
     }
 }

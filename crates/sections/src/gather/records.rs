@@ -83,6 +83,10 @@ impl Records {
         self.used
     }
 
+    pub fn record_bytes(&self) -> usize {
+        self.record_bytes
+    }
+
     /// From a byte to its mark.
     pub fn marks_distance(&self) -> usize {
         self.capacity * self.record_bytes

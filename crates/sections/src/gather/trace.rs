@@ -115,8 +115,11 @@ impl Trace {
         self.len() - self.requested
     }
 
-    pub fn last(&mut self) -> Option<GatherEntry> {
-        self.len().checked_sub(1).map(|last| self.parts().0[last])
+    /// Whether its last entry is a want of this record, by the iteration at `order`.
+    pub fn has_just_wanted(&mut self, record: usize, order: Order) -> bool {
+        let Some(last) = self.len().checked_sub(1) else { return false };
+        let (entries, orders) = self.parts();
+        entries[last] == GatherEntry { record, place: 0 } && orders[last].iteration() == order.iteration()
     }
 
     /// There is room, and it is not sealed.
@@ -142,6 +145,13 @@ impl Trace {
         self.requested = round.end;
         self.head().room = 0;
         &mut self.parts().0[round]
+    }
+
+    /// The entries that have not been requested, with their orders.
+    pub fn unrequested_entries(&mut self) -> (&mut [GatherEntry], &[Order]) {
+        let round = self.requested..self.len();
+        let (entries, orders) = self.parts();
+        (&mut entries[round.clone()], &orders[round])
     }
 
     /// Puts what was requested in program order, and lets the loop use it. It has all arrived.

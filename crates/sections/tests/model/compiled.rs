@@ -103,17 +103,21 @@ struct Context {
 pub const LINK_BYTES: usize = 64;
 /// The address of the last step that a slice has begun.
 pub static LAST_BEGUN: AtomicUsize = AtomicUsize::new(0);
+/// How often a step of a slice has had to wait for a record other than its first.
+pub static LATER_SUSPENSIONS: AtomicUsize = AtomicUsize::new(0);
 
 /// A rewritten loop, with the runahead slices that its sections and forecasts name.
 pub struct Loop {
     pub nest: &'static Nest,
     pub sections: &'static [Section],
     pub accesses: &'static [Access],
-    /// How many records each step loads, each only once the one before has arrived.
-    pub links: usize,
+    /// How many records the step with this address loads, each only once the one before has arrived.
+    pub links: Links,
     frame: Slot,
     countdown: Cell<i64>,
 }
+
+pub type Links = fn(usize) -> usize;
 
 /// One iteration: the index of its access, and the address.
 pub type Step = (usize, usize);
@@ -132,7 +136,7 @@ impl Loop {
             sections: sections.as_ptr(),
             accesses: accesses.as_ptr(),
         }));
-        Self { nest, sections, accesses, links: 1, frame: std::ptr::null_mut(), countdown: Cell::new(0) }
+        Self { nest, sections, accesses, links: |_| 1, frame: std::ptr::null_mut(), countdown: Cell::new(0) }
     }
 
     pub unsafe fn enter(&mut self) {
@@ -163,7 +167,8 @@ impl Loop {
         let is_due = look_due(slice).is_set();
         if is_due {
             let Range { start, end } = ahead.as_ptr_range();
-            let arguments = [self.nest as *const Nest as usize, number, start as usize, end as usize, self.links];
+            let (nest, links) = (self.nest as *const Nest, &raw const self.links);
+            let arguments = [nest as usize, number, start as usize, end as usize, links as usize];
             look_ahead(slice, if is_inner { &INNER_SLICE } else { &SLICE }, arguments.as_ptr());
         }
         is_due
@@ -201,6 +206,7 @@ impl Loop {
                 _ => load_ahead(slot, address, order),
             };
             if found == 0 {
+                LATER_SUSPENSIONS.fetch_add(usize::from(context.link > 0), SeqCst);
                 return suspend(slice, size_of::<Context>()).as_mut().map(|room| *room = context).is_some();
             }
             // A store to the shared cache only asks for room, and its address may not be read.
@@ -208,7 +214,7 @@ impl Loop {
                 std::hint::black_box(std::slice::from_raw_parts(found as *const u8, width).to_vec());
             }
             context = Context { entry: u16::MAX, link: context.link + 1, ..context };
-            if usize::from(context.link) == *links {
+            if usize::from(context.link) == (*(*links as *const Links))(first) {
                 return true;
             }
         };
