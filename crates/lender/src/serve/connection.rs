@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use farside_transport::Stream;
 use farside_wire::control::{self, Answer, Command, MAX_MESSAGE_BYTES, Outcome, PIECE_BYTES};
+use farside_wire::data::Pattern;
 use farside_wire::handshake::{Challenge, Hello, Role, Verdict, Welcome};
 use farside_wire::{Class, FrameError, JobId, Member};
 use zerocopy::{FromBytes, IntoBytes};
@@ -161,9 +162,17 @@ impl Connection {
     }
 
     /// Whether its output is a scrap of a reply that its next turn will add to, and so is not worth a system call.
-    pub fn has_only_a_scrap(&self) -> bool {
+    ///
+    /// A gather's turn makes only an eighth as much reply as a range's, if its elements have four bytes, and nobody can use a part
+    /// of it. So its scraps add up to half of what a range would send in a turn of `turn_bytes`.
+    pub fn has_only_a_scrap(&self, turn_bytes: usize) -> bool {
         let Phase::Data(service) = &self.phase else { return false };
-        self.is_queued && self.outbox.unsent_bytes() <= service.partly_read_bytes().min(SCRAP_BYTES)
+        let scrap_bytes = match service.partial_reply() {
+            Some((Pattern::Range, read_bytes)) => read_bytes.min(SCRAP_BYTES),
+            Some((Pattern::Elements, read_bytes)) => read_bytes.min(turn_bytes / 2),
+            Some((Pattern::Rows, _)) | None => 0,
+        };
+        self.is_queued && self.outbox.unsent_bytes() <= scrap_bytes
     }
 
     pub fn is_finished(&self) -> bool {

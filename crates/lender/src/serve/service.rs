@@ -207,10 +207,10 @@ impl Service {
         self.task.as_ref().is_some_and(|task| task.permit.is_some())
     }
 
-    /// How much has been read of a range whose reply is not complete.
-    pub fn partly_read_bytes(&self) -> usize {
-        let is_range_read = |task: &&Task| !task.request.shape.is_write && task.request.shape.pattern == Pattern::Range;
-        self.task.as_ref().filter(is_range_read).map_or(0, |task| task.done_items)
+    /// The pattern of a read whose reply is not complete, and how much of that has been read.
+    pub fn partial_reply(&self) -> Option<(Pattern, usize)> {
+        let Task { request: Request { shape, .. }, done_items, .. } = self.task.as_ref()?;
+        (!shape.is_write).then_some((shape.pattern, done_items * shape.width as usize))
     }
 
     /// Applies all that is left of a half-applied write. Its reply goes in the connection's next turn.

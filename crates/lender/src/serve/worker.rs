@@ -447,7 +447,8 @@ impl Worker {
     /// Sets the time at which a connection's new output leaves.
     fn schedule_output(&mut self, id: ConnectionId) {
         let Some(connection) = find(&mut self.connections, id) else { return };
-        if let Some(due) = connection.schedule_output(&self.state, self.now).filter(|_| !connection.has_only_a_scrap())
+        if let Some(due) = connection.schedule_output(&self.state, self.now)
+            && !connection.has_only_a_scrap(self.tempo.turn_bytes(connection.queue()))
         {
             self.departures.push(Reverse((due, id)));
         }
