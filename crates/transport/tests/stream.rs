@@ -119,3 +119,19 @@ fn the_caller_offers_only_x25519() {
     let only_x25519 = b"\x00\x0a\x00\x04\x00\x02\x00\x1d";
     assert!(client_hello[..bytes].windows(only_x25519.len()).any(|window| window == only_x25519));
 }
+
+#[test]
+fn many_peers_that_never_read_leave_little_with_each_writer() {
+    let mut connections = Vec::from_iter((0..100).map(|_| connection(4 << 10)));
+    let line = vec![7; 256 << 10];
+    for (writer, _) in &mut connections {
+        assert_eq!(or_nothing(writer.write(&line)), 0);
+    }
+    let owed_bytes: usize = connections.iter().map(|(writer, _)| writer.owed_bytes()).sum();
+    assert!(owed_bytes <= (4 << 20) + connections.len() * (64 << 10), "{owed_bytes}");
+
+    // Once they are gone, a whole line is sealed at a time again.
+    drop(connections);
+    let (mut writer, _reader) = connection(4 << 10);
+    assert_eq!((or_nothing(writer.write(&line)), writer.owed_bytes()), (0, line.len()));
+}

@@ -1,13 +1,21 @@
 //! A tunnel's writes: records are sealed a batch at a time, and each batch is one system call.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use socket2::Socket;
 
 use super::keys::Keys;
 use super::record::{HEADER_BYTES, MAX_RECORD_BYTES, MAX_TEXT_BYTES};
-use super::scratch::{Scratch, batch_records};
+use super::scratch::{MIN_BATCH_RECORDS, Scratch, batch_records};
 use crate::tcp;
+
+/// While the process's tunnels hold more than this for full sockets, batches are short: nobody else counts that memory.
+const MAX_STALLED_BYTES: usize = 4 << 20;
+
+/// The size of all [`Stalled::tail`]s.
+static STALLED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Default)]
 pub(super) struct Outgoing {
@@ -67,10 +75,24 @@ impl Outgoing {
         let mut batch = Batch::seal(keys, text, &mut buffer);
         let sent = batch.send(socket, &buffer[..batch.sealed_bytes]);
         if batch.unsent_bytes() > 0 {
-            let tail = buffer[batch.sent_bytes..batch.sealed_bytes].to_vec();
-            self.stalled = Some(Box::new(Stalled { batch, tail }));
+            self.stalled = Some(Box::new(Stalled::new(batch, &buffer)));
         }
         sent
+    }
+}
+
+impl Stalled {
+    /// Copies what is unsent from the buffer in which the batch was sealed.
+    fn new(batch: Batch, buffer: &[u8]) -> Self {
+        let tail = buffer[batch.sent_bytes..batch.sealed_bytes].to_vec();
+        STALLED_BYTES.fetch_add(tail.len(), Relaxed);
+        Self { batch, tail }
+    }
+}
+
+impl Drop for Stalled {
+    fn drop(&mut self) {
+        STALLED_BYTES.fetch_sub(self.tail.len(), Relaxed);
     }
 }
 
@@ -79,8 +101,8 @@ impl Batch {
     fn seal(keys: &mut Keys, text: &mut Text<'_>, buffer: &mut [u8]) -> Self {
         let renewal_bytes = keys.renew_if_due(buffer);
         let mut batch = Self { renewal_bytes, text_bytes: 0, sealed_bytes: renewal_bytes, sent_bytes: 0 };
-        let max_text_bytes = batch_records() * MAX_TEXT_BYTES;
-        while batch.text_bytes < max_text_bytes && !text.is_empty() {
+        let records = if STALLED_BYTES.load(Relaxed) > MAX_STALLED_BYTES { MIN_BATCH_RECORDS } else { batch_records() };
+        while batch.text_bytes < records * MAX_TEXT_BYTES && !text.is_empty() {
             let out = &mut buffer[batch.sealed_bytes..];
             if text.first.len() >= MAX_TEXT_BYTES {
                 batch.sealed_bytes += keys.seal(text.take(MAX_TEXT_BYTES), out);

@@ -13,7 +13,7 @@ use crate::tcp;
 
 /// The most records in one system call: a line of 256 KiB and its framing, as in the clear.
 const MAX_BATCH_RECORDS: usize = 17;
-const MIN_BATCH_RECORDS: usize = 4;
+pub(super) const MIN_BATCH_RECORDS: usize = 4;
 /// A batch, and what goes before it: a key's renewal, or the start of a record that an earlier read has left.
 const BUFFER_BYTES: usize = (MAX_BATCH_RECORDS + 1) * MAX_RECORD_BYTES;
 const SLOTS: usize = 64;
