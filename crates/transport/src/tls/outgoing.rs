@@ -177,3 +177,26 @@ impl<'a> Text<'a> {
         bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::record::OVERHEAD_BYTES;
+
+    #[test]
+    fn text_is_taken_with_the_last_byte_of_its_record_wherever_a_send_stops() {
+        let texts = [MAX_TEXT_BYTES, MAX_TEXT_BYTES, 10];
+        for renewal_bytes in [0, 5 + OVERHEAD_BYTES] {
+            let text_bytes = texts.iter().sum();
+            let sealed_bytes = renewal_bytes + text_bytes + texts.len() * OVERHEAD_BYTES;
+            for sent_bytes in 0..=sealed_bytes {
+                let (mut record_end, mut expected_bytes) = (renewal_bytes, 0);
+                for bytes in texts {
+                    record_end += bytes + OVERHEAD_BYTES;
+                    expected_bytes += if record_end <= sent_bytes { bytes } else { 0 };
+                }
+                assert_eq!(Batch { renewal_bytes, text_bytes, sealed_bytes, sent_bytes }.taken_bytes(), expected_bytes);
+            }
+        }
+    }
+}
