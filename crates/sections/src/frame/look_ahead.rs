@@ -7,9 +7,11 @@
 //!
 //! The loop is only a part of a batch's work, and too short to hide a chain of rounds. A slice that follows chains works on two
 //! batches, so that the long first rounds of one fill the waits of the other's stragglers (journal/sections-two-batches-ahead.md).
+//! Any slice gets [further batches](crate::runahead::depth) if its loop keeps waiting.
 //! Stragglers cost a send to each lender however few they are, so while there is time they wait for the other batch's next round.
 
 use std::ptr::NonNull;
+use std::time::Instant;
 
 use farside_cache::SignalMask;
 use farside_governor::batch::{Batch, MAX_ITERATIONS, MIN_ITERATIONS, Outcome};
@@ -18,7 +20,7 @@ use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::pipeline::LOOP_STAGE;
-use crate::buffers::{Batched, Wants};
+use crate::buffers::{Batched, BufferMemory, Wants};
 use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
@@ -85,7 +87,8 @@ impl RunningFrame<'_> {
             .filter(|section| section.runahead() == Some(runahead))
             .for_each(Section::forget_turns);
         let slice = &mut frame.runaheads.slices[runahead];
-        if slice.ahead > 0 {
+        let was_ahead = slice.ahead > 0;
+        if was_ahead {
             slice.ahead -= 1;
             slice.rounds.promote(|_| {});
             frame.fed_by(runahead).for_each(|buffers| buffers.promote());
@@ -105,18 +108,16 @@ impl RunningFrame<'_> {
         self.finish(runahead);
 
         let frame = self.frame();
-        let may_deepen = !frame.is_sharing && frame.feeds_only_traces(runahead);
-        let fewest = if frame.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { STEP_ITERATIONS };
         let slice = &mut frame.runaheads.slices[runahead];
-        let outcome = slice.rounds.outcome;
-        let goes_on = outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on();
-        slice.depth = if goes_on && may_deepen && slice.rounds.is_chain() && slice.deepening.take_chance() {
-            CHAIN_DEPTH
+        if was_ahead {
+            slice.further_depth.take_batch(Instant::now());
         } else {
-            goes_on.into()
-        };
-        slice.ahead = slice.ahead.min(slice.depth);
-        slice.open(outcome, if goes_on { INTERVALS } else { 1 });
+            slice.further_depth.start_again();
+        }
+        let depth = frame.next_depth(runahead);
+        let slice = &mut frame.runaheads.slices[runahead];
+        (slice.depth, slice.ahead) = (depth, slice.ahead.min(depth));
+        slice.open(slice.rounds.outcome, if depth > 0 { INTERVALS } else { 1 });
         frame.begin_ahead(runahead);
     }
 
@@ -149,7 +150,9 @@ impl RunningFrame<'_> {
                 {
                     self.frame().job.cache.lane().flush();
                 }
+                let began = Instant::now();
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
+                self.frame().runaheads.slices[runahead].further_depth.note_wait(began.elapsed());
                 self.frame().drop_failed_reads(runahead);
             }
             if phase == Phase::Done || self.frame().runaheads.slices[runahead].rounds.phase == Phase::Done {
@@ -256,6 +259,27 @@ impl Frame {
                 self.clear(index);
                 self.runaheads.slices[runahead].rounds.phase = Phase::Done;
             }
+        }
+    }
+
+    /// How many batches a slice is to be ahead of the one that its loop now begins.
+    fn next_depth(&mut self, runahead: usize) -> usize {
+        let may_deepen = !self.is_sharing && self.feeds_only_traces(runahead);
+        let fewest = if self.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { STEP_ITERATIONS };
+        let slice = &mut self.runaheads.slices[runahead];
+        if !(slice.rounds.outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on()) {
+            return 0;
+        }
+        if !may_deepen || !slice.deepening.take_chance() {
+            return 1;
+        }
+        let least = if slice.rounds.is_chain() { CHAIN_DEPTH } else { 1 };
+        let (wanted, stages) = (least + slice.further_depth.further_batches(), slice.rounds.stages().len());
+        if wanted == least || wanted < stages || BufferMemory::is_at_hand(self.job, BufferMemory::held_bytes() / stages)
+        {
+            wanted.min(stages).max(least)
+        } else {
+            least.max(stages - 1)
         }
     }
 

@@ -8,7 +8,8 @@ use farside_governor::batch::{Batches, FEW, Outcome};
 
 use crate::buffers::pipeline::{LOOP_STAGE, Pipeline};
 use crate::readable::Snapshot;
-use crate::runahead::{GroupPrefetch, Rounds};
+use crate::runahead::{Depth, GroupPrefetch, Rounds};
+
 /// A slice's first access to a stream tells the stream where the loop is, if it comes this early in a batch. It need
 /// not come in the first iteration, as a stream may be read only for rows that pass a filter.
 const ANCHOR_ITERATIONS: usize = 64;
@@ -29,6 +30,7 @@ pub(super) struct SliceState {
     /// How many batches after the loop's it has begun, and how many it is to.
     pub ahead: usize,
     pub depth: usize,
+    pub further_depth: Depth,
     /// The guess that the budget has room for more than one.
     pub deepening: Backoff,
     /// It has taken a step since the loop last called.
@@ -228,6 +230,7 @@ impl Runaheads {
             rounds: Pipeline::default(),
             ahead: 0,
             depth: 0,
+            further_depth: Depth::default(),
             deepening: Backoff::default(),
             has_moved: false,
             uncounted: 0,
