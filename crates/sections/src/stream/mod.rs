@@ -33,7 +33,7 @@ use crate::job::Job;
 use crate::kept::columns::Sparing;
 
 /// The chunks in a ring: one behind the cursor, one under it, and enough ahead to keep several lenders busy. A stream
-/// that writes has twice as many, since a chunk keeps its buffer until its stores are acknowledged.
+/// that writes has up to twice as many, since a chunk keeps its buffer until its stores are acknowledged.
 const RING_CHUNKS: usize = 8;
 /// A longer chunk would leave the processor's cache before the loop had used it, or before the next took its buffer.
 const LARGEST_CHUNK_BYTES: usize = 256 << 10;
@@ -92,10 +92,11 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(job: &'static Job, shape: Shape, handles: &[AccessHandle], counters: &'static Counters) -> Option<Self> {
-        let buffers = if shape.writes() { 2 * RING_CHUNKS } else { RING_CHUNKS };
-        let chunk_bytes =
-            (job.most_bytes(Use::StreamBuffer) / buffers).clamp(SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES) & !63;
+        let ring_bytes = job.most_bytes(Use::StreamBuffer);
+        let chunk_bytes = (ring_bytes / RING_CHUNKS).clamp(SMALLEST_CHUNK_BYTES, LARGEST_CHUNK_BYTES) & !63;
         let most_rows = (chunk_bytes / shape.row_bytes).min(LINE_BYTES.div_ceil(shape.stride));
+        let max_buffers = if shape.writes() { 2 * RING_CHUNKS } else { RING_CHUNKS };
+        let buffers = (ring_bytes / (most_rows * shape.row_bytes).max(1)).clamp(RING_CHUNKS, max_buffers);
         let buffer_bytes = (most_rows * shape.buffer_bytes_per_row()).next_multiple_of(64);
         let fewest_rows = (SMALLEST_CHUNK_BYTES / shape.row_bytes).min(most_rows);
         if fewest_rows == 0 {
@@ -202,19 +203,30 @@ impl Stream {
             if self.free_buffers.is_empty() || !self.extend(Class::Prefetch, None) {
                 return;
             }
-            is_in_batch = is_deep && !(self.frontier + usize::from(self.backwards)).is_multiple_of(BATCH_BYTES);
+            is_in_batch = is_deep && !self.is_between_batches();
             if is_deep && !is_in_batch && self.free_buffers.len() < batch_chunks {
                 return;
             }
         }
     }
 
-    /// A slice would wait longer for its first rows, and the gathers behind it for the link.
+    /// Whether the next chunk would begin a batch of a deep ring. Selected fields come a line at a time.
+    fn is_between_batches(&self) -> bool {
+        let batch_span = if self.shape.is_whole() { BATCH_BYTES } else { LINE_BYTES };
+        let last_row =
+            if self.backwards { self.frontier + self.shape.stride } else { self.frontier - self.shape.stride };
+        last_row / batch_span != self.frontier / batch_span
+    }
+
+    /// A slice would wait longer for its first rows, and the gathers behind it for the link. Narrow fields gain nothing, as the next
+    /// line is another lender's.
     fn suits_deep_ring(&self) -> bool {
-        self.shape.is_whole()
+        let row_bytes = self.shape.row_bytes;
+        !self.shape.writes()
+            && LINE_BYTES / self.shape.stride * row_bytes > 2 * LARGEST_CHUNK_BYTES
             && self.slice_rows == 0
-            && self.run.reached_rows() >= DEEP_RING_BYTES
-            && self.lead_time.rows() >= BATCH_BYTES
+            && self.run.reached_rows() >= DEEP_RING_BYTES / row_bytes
+            && self.lead_time.rows() >= BATCH_BYTES / row_bytes
             && self.job.most_bytes(Use::StreamBuffer) >= DEEP_RING_BYTES
     }
 
