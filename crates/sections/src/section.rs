@@ -362,7 +362,7 @@ impl Section {
             return self.share(object.range());
         }
         // Page faults bring less than a line, and can keep what is wanted again.
-        let jumps = self.spec.density > 0.0 || self.spec.range_share > 0.0 || self.spec.kind == Kind::Growth;
+        let jumps = self.spec.density > 0.0 || self.spec.kind == Kind::Growth;
         if self.is_paged || jumps {
             return object.range();
         }

@@ -217,7 +217,10 @@ fn technique(section: &SectionRemark, access: &AccessPlan) -> String {
             "pinned if it fits, else fetched a page at a time".to_owned()
         }
         (SectionKind::Tile, Pattern::Tile { range_share, .. }) if range_share > 0.0 => {
-            format!("a moving range of {:.2}% of the heap is mapped by page faults", 100.0 * range_share)
+            format!(
+                "a moving range of {:.2}% of the heap is mapped by page faults, or ahead if it is swept",
+                100.0 * range_share
+            )
         }
         (SectionKind::Tile, _) => "mapped ahead and retired behind".to_owned(),
         (SectionKind::Stream, _) => "read ahead into a ring".to_owned(),
