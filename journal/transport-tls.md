@@ -25,6 +25,8 @@ lender's loops did not change, and the job's ask one question more before they s
 
 ## What it costs
 
+These figures are from before [the records were rewritten](tls-records.md).
+
 `cargo bench -p farside-store -- --tls`: one thread and four lenders. The machine was busy (load 28) and the runs had idle
 priority, so these are the best of seven alternating series, each a median of five. Their medians were up to five times as high.
 
