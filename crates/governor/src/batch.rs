@@ -16,8 +16,7 @@ use crate::escape::{GENERAL_ITERATION, ROUND_TRIP};
 
 /// The first batch is short, as nothing is known of the buffers that it needs.
 const FIRST_ITERATIONS: usize = 256;
-/// The shortest batch.
-pub const MIN_ITERATIONS: usize = 16;
+const MIN_ITERATIONS: usize = 16;
 /// Longer batches leave the processor's cache, which costs more than their fewer sends save (journal/sections-batch-length.md).
 pub const MAX_ITERATIONS: usize = 32 << 10;
 /// A slice cannot see the stores of its own batch, so a loop that updates its data surprises it more in a longer one.
@@ -118,7 +117,7 @@ impl Batches {
     /// Plans the next batch. During the last one, the thread had `misses` in the shared cache, and fetched so many bytes.
     pub fn next(&mut self, misses: usize, fetched_bytes: usize) -> Batch {
         let given_up = self.used.take();
-        let Outcome { visited, end, full, is_dry, gathered } = self.last;
+        let Outcome { visited, full, is_dry, gathered, .. } = self.last;
         if !gathered {
             let fuel = TRIPS_PER_ITERATION * LOCAL_ITERATIONS;
             return Batch { iterations: LOCAL_ITERATIONS, past_end: false, fuel, is_local: true };
@@ -140,16 +139,31 @@ impl Batches {
         };
         self.iterations = wanted.clamp(MIN_ITERATIONS, self.ceiling);
 
-        match end.filter(|&end| end < visited && end <= used) {
-            Some(end) if given_up.is_some() && used < end + MIN_ITERATIONS => self.past_end.fail(),
-            Some(_) => self.past_end.succeed(),
-            None => {}
+        if given_up.is_some() {
+            self.judge_past_end(used);
         }
         if is_dry {
             self.fuel = (fetched_bytes / SECTOR_BYTES).saturating_mul(TRIPS_PER_MISS).min(MAX_FUEL);
         }
         let (past_end, fuel) = (self.past_end.take_chance(), self.fuel.max(TRIPS_PER_ITERATION * self.iterations));
         Batch { iterations: self.iterations, past_end, fuel, is_local: false }
+    }
+
+    /// The loop is done with the last batch, of which it has `used` so many iterations. Further batches may have been planned long
+    /// before, while nothing was known of that.
+    fn judge_past_end(&mut self, used: usize) {
+        let visited = self.last.visited;
+        match self.last.end.take().filter(|&end| end < visited && end <= used) {
+            Some(end) if used < visited && used < end + MIN_ITERATIONS => self.past_end.fail(),
+            Some(_) => self.past_end.succeed(),
+            None => {}
+        }
+    }
+
+    /// The batch that was planned last has room for only so many iterations. Returns how many it is to have.
+    pub fn shorten(&mut self, room_iterations: usize) -> usize {
+        self.iterations = self.iterations.min(room_iterations.max(MIN_ITERATIONS));
+        self.iterations
     }
 
     /// A batch that runs out of room in an early round has none for the later ones, and all that it has fetched is
@@ -166,6 +180,7 @@ impl Batches {
 
     /// The slice has finished a batch.
     pub fn finish(&mut self, outcome: Outcome) {
+        self.judge_past_end(self.last.visited);
         match (self.last.gathered, outcome.gathered) {
             (true, false) => self.fetching.fail(),
             (true, true) => self.fetching = Backoff::default(),
@@ -253,6 +268,23 @@ mod tests {
     fn batches_end_with_runs_that_do_not() {
         let (count, covered) = run(1000, false);
         assert!(count < 1030 && covered < 1_050_000, "{count} {covered}");
+    }
+
+    #[test]
+    fn batches_ahead_do_not_count_as_proof_that_runs_follow_each_other() {
+        let (mut batches, mut guesses) = (Batches::default(), 0);
+        for _ in 0..1000 {
+            let past_end = batches.next(0, 0).past_end;
+            let visited = if past_end { 8000 } else { 2000 };
+            batches.finish(Outcome { visited, end: Some(2000), gathered: true, ..Outcome::default() });
+            if past_end {
+                guesses += 1;
+                batches.next(0, 0);
+                batches.next(0, 0);
+                batches.give_up(5999);
+            }
+        }
+        assert!(guesses < 20, "{guesses}");
     }
 
     #[test]

@@ -14,7 +14,7 @@ use std::ptr::NonNull;
 use std::time::Instant;
 
 use farside_cache::SignalMask;
-use farside_governor::batch::{Batch, MAX_ITERATIONS, MIN_ITERATIONS, Outcome};
+use farside_governor::batch::{Batch, MAX_ITERATIONS, Outcome};
 use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
@@ -368,7 +368,7 @@ impl Frame {
         let contexts_room = slice.rounds.make_room(self.job, batch.iterations, context_room_bytes);
         let room = self.fed_by(runahead).map(|buffers| buffers.room_iterations()).fold(contexts_room, usize::min);
         if room < batch.iterations && !batch.is_local {
-            batch.iterations = room.max(MIN_ITERATIONS);
+            batch.iterations = self.runaheads.slices[runahead].batches.shorten(room);
             self.fed_by(runahead).for_each(|buffers| buffers.shorten(batch.iterations));
         }
         self.runaheads.slices[runahead].rounds.begin(batch);
