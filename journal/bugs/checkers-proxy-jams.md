@@ -31,7 +31,7 @@ Then the three series that had failed in CI, side by side on two cores with four
 | `idle-sync-with-one-lender` | 112 s late, with 3,429 connections. **Its syncs stood for two minutes** | Passed |
 | `etcd-without-quorum` | 7 s late, and passed. In the harsher runs above it hung in this scenario, as its job heard neither etcd nor lenders | Passed |
 
-The mended proxy was at most 0.03 s late, and the slowest round took 30 s of the 120 that count as a hang. CI's words `etcd does not answer` were not seen again.
+The mended proxy was at most 0.03 s late, and the slowest round took 30 s of the 120 that count as a hang. CI's words `etcd does not answer … (silent for 5 s)` came, word for word, when the proxy was held by hand.
 With twelve clusters on four cores it was at most 2.3 s late. Three of thirteen series still failed there, as a round of page faults took over 120 s although it was moving: **that limit is one of speed, at a third of a core for each cluster.**
 
 Not built: a preloaded `connect` that gives each lender its own source address. It needs no search at all, but changes the processes under test, and scenarios that name a running job would still need the search.
@@ -44,3 +44,10 @@ Not built: a preloaded `connect` that gives each lender its own source address. 
 
 Neither of the first two was forced. To tell them apart next time, a failed cluster now prints `why:` lines, which `make test` repeats at its end: how late the proxy was, how long the checker stood still, the load, the spare memory, etcd's slow writes, the last faults, and the nodes' last words.
 A violation is one line, made of whole lines of the logs. The summary also has the first lines of each panic.
+
+## What is left
+
+The whole short form then passed twice on four cores: with six clusters at a time, and with five beside six busy loops in one session. In the second the proxy was at most 0.11 s late.
+
+- **Rounds of page faults come nearest to the limit.** The slowest took 28 s there, and 65 s beside eight busy loops and a sixth cluster.
+- **A round of `follow` in `rust.tuned` once took 138 s,** at a third of a core for the cluster, and once 13 s. It has 1,536 cells, and mostly takes under a second. Its 740 page faults took 150 ms each, while the readers waited for their look-ahead. The cause was not sought.

@@ -58,7 +58,7 @@ class Vitals:
 
     def __str__(self) -> str:
         delays = f"the proxy was up to {self.proxy_delay_seconds:.1f} s late, and the checker stood still for up to {self.stall_seconds:.1f} s"
-        return f"{delays}; the load reached {self.load:.0f} on {len(os.sched_getaffinity(0))} cores, and spare memory fell to {self.least_spare_mib} MiB"
+        return f"{delays}; the load reached {self.load:.0f} on {os.cpu_count()} cores, and spare memory fell to {self.least_spare_mib} MiB"
 
 
 def circumstances(folder: Path, vitals: Vitals) -> Iterator[str]:
