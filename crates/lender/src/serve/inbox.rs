@@ -71,6 +71,15 @@ impl Inbox {
         }
     }
 
+    /// Moves its bytes to the start of their buffer, if they are few.
+    pub fn rewind(&mut self) {
+        let is_worth_it = self.start > 0 && self.end - self.start <= BATCH_BYTES / 2;
+        if let Some(buffer) = self.buffer.as_mut().filter(|_| is_worth_it) {
+            buffer.copy_within(self.start..self.end, 0);
+            (self.start, self.end) = (0, self.end - self.start);
+        }
+    }
+
     pub fn consume(&mut self, bytes: usize) {
         self.start += bytes;
         if self.start == self.end {

@@ -37,6 +37,9 @@ const REQUEST_WORK_BYTES: usize = 1024;
 /// What is read of a frame of unknown size while buffers are short: enough for a page and its framing.
 pub(crate) const SHORT_BATCH_BYTES: usize = 2 * PAGE_BYTES;
 
+/// The data in one send of a job that writes in bulk. Its framing takes less than a page.
+const BULK_SEND_BYTES: usize = 256 << 10;
+
 /// Whether a turn may take a buffer for a large write. See [`crate::serve::intake`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum WriteRoom {
@@ -62,8 +65,8 @@ pub(crate) struct Turn<'a> {
     pub uptime: Duration,
     /// The work that may still be done, in bytes copied or their like.
     pub work_bytes: usize,
-    /// How much of a stream of frames may be received with one call.
-    pub batch_bytes: usize,
+    /// It is a [long turn](Tempo::bulk_turn_bytes), for the writes of a job that has the lender and its buffers to itself.
+    pub is_bulk: bool,
     pub write_room: WriteRoom,
     pub received_bytes: usize,
     pub relayed_bytes: usize,
@@ -257,9 +260,17 @@ fn store(permit: &WritePermit<Region>, shape: &Shape, body: &Body<'_>, items: Ra
 }
 
 fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mut Turn<'_>) -> io::Result<bool> {
-    let mut room_bytes = if frame_bytes > PAGE_BYTES { turn.batch_bytes } else { BATCH_BYTES };
+    let (mut room_bytes, mut limit_bytes) = (BATCH_BYTES, turn.work_bytes + BATCH_BYTES);
     if turn.write_room != WriteRoom::Plenty || turn.buffers.are_short() {
         room_bytes = SHORT_BATCH_BYTES;
+    } else if turn.is_bulk {
+        // A frame that outgrows its buffer has to be moved, so there is room for one behind a whole send. After a long frame only
+        // the next header is read. That frame then begins at the buffer's start, which is still in the processor's cache.
+        inbox.rewind();
+        room_bytes = 2 * BULK_SEND_BYTES;
+        let missing_bytes = frame_bytes + HEADER_BYTES - inbox.bytes().len();
+        limit_bytes =
+            limit_bytes.min(if frame_bytes < BATCH_BYTES { BULK_SEND_BYTES + PAGE_BYTES } else { missing_bytes });
     }
     if frame_bytes + HEADER_BYTES > BATCH_BYTES && inbox.is_readable() && !inbox.has_room_for(frame_bytes) {
         match turn.write_room {
@@ -272,7 +283,7 @@ fn receive(socket: &mut Stream, inbox: &mut Inbox, frame_bytes: usize, turn: &mu
             }
         }
     }
-    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, room_bytes, turn.work_bytes + BATCH_BYTES)?;
+    let bytes = inbox.fill(socket, turn.buffers, frame_bytes, room_bytes, limit_bytes)?;
     turn.received_bytes += bytes;
     // Small requests are served in the turn in which they arrive.
     turn.spend(bytes.saturating_sub(BATCH_BYTES / 2));

@@ -379,7 +379,7 @@ impl Worker {
             uptime: started_at - self.started_at,
             started_at,
             work_bytes,
-            batch_bytes: bulk_bytes.map_or(BATCH_BYTES, |bytes| bytes / 2),
+            is_bulk: bulk_bytes.is_some(),
             tempo: &mut self.tempo,
             write_room,
             received_bytes: 0,

@@ -55,6 +55,31 @@ fn packed_writes_change_exactly_their_bytes() {
 }
 
 #[test]
+fn a_stream_of_long_short_and_packed_writes_lands_in_its_order() {
+    let (lender, mut rng, mut expected) = (start(config()), Rng::with_seed(1), vec![0; SLAB_BYTES as usize]);
+    let mut client = Client::connect(&lender, Role::Data(JOB, Class::WriteBack));
+    // From this reply on, the lender takes the job for its only one, and receives its writes in bulk.
+    assert_eq!(client.write(0, &[0]), Status::Done);
+    let (mut stream, count) = (Vec::new(), 60);
+    for _ in 0..count {
+        let bytes = rng.choice([1, 16 << 10, 60 << 10, 130 << 10, 256 << 10, 600 << 10]).unwrap() + rng.usize(..2);
+        let (offset, data) = (rng.u32(..SLAB_BYTES / 2), data(bytes, &mut rng));
+        expected[offset as usize..][..bytes].copy_from_slice(&data);
+        let packed = blocks(&data);
+        if packed.len() < bytes && rng.bool() {
+            stream.extend(packed_frame(offset, bytes, &packed, &data));
+        } else {
+            stream.extend(frame(Shape::range(true, offset, bytes.try_into().unwrap()), &data));
+        }
+    }
+    client.send(&stream);
+    for _ in 0..count {
+        assert_eq!(client.reply(Shape::range(true, 0, 1)).unwrap().0, Status::Done);
+    }
+    assert!(Client::data(&lender, JOB).read(0, SLAB_BYTES).1 == expected);
+}
+
+#[test]
 fn an_unsound_packed_write_changes_nothing() {
     if !packing::is_supported() {
         return;
