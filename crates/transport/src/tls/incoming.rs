@@ -9,7 +9,7 @@ use socket2::Socket;
 
 use super::keys::{Keys, Opened};
 use super::record::{self, BadRecord, HEADER_BYTES, MAX_RECORD_BYTES, MAX_TEXT_BYTES};
-use super::scratch::{Scratch, batch_records, copy};
+use super::scratch::{Scratch, batch_records};
 
 /// More records in a row without data end the connection, as with rustls. They could keep a read from ever returning.
 const MAX_IDLE_RECORDS: u32 = 32;
@@ -56,7 +56,7 @@ impl Incoming {
         let mut received = Ok(());
         if self.wants_more(&room) {
             let mut buffer = Scratch::borrow();
-            copy(&kept[self.sealed.clone()], &mut buffer[..self.sealed.len()]);
+            buffer[..self.sealed.len()].copy_from_slice(&kept[self.sealed.clone()]);
             self.sealed = 0..self.sealed.len();
             received = self.receive(socket, keys, &mut buffer, &mut room);
             self.keep_rest(&buffer, kept);
@@ -187,7 +187,7 @@ impl Room<'_, '_> {
         while !rest.is_empty() && !self.pieces.is_empty() {
             let front = self.front();
             let (fitting, others) = rest.split_at(front.len().min(rest.len()));
-            copy(fitting, &mut front[..fitting.len()]);
+            front[..fitting.len()].copy_from_slice(fitting);
             self.advance(fitting.len());
             rest = others;
         }

@@ -9,7 +9,6 @@ use rustls::server::ServerConnectionData;
 use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
 
 use super::record::{self, ALERT, BadRecord, DATA, HANDSHAKE, HEADER_BYTES, OVERHEAD_BYTES, TAG_BYTES};
-use super::scratch::copy;
 use super::stack::on_own_stack;
 
 /// A key is renewed before the first batch after this many records. That is under half of AES-GCM's limit (section 5.5).
@@ -133,7 +132,7 @@ impl Key {
     }
 
     fn seal(&mut self, kind: u8, text: &[u8], out: &mut [u8]) -> usize {
-        copy(text, &mut out[HEADER_BYTES..][..text.len()]);
+        out[HEADER_BYTES..][..text.len()].copy_from_slice(text);
         self.seal_in_place(kind, text.len(), out)
     }
 

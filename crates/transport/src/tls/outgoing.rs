@@ -8,7 +8,7 @@ use socket2::Socket;
 
 use super::keys::Keys;
 use super::record::{HEADER_BYTES, MAX_RECORD_BYTES, MAX_TEXT_BYTES};
-use super::scratch::{MIN_BATCH_RECORDS, Scratch, batch_records, copy};
+use super::scratch::{MIN_BATCH_RECORDS, Scratch, batch_records};
 use crate::tcp;
 
 /// While the process's tunnels hold more than this for full sockets, batches are short: nobody else counts that memory.
@@ -171,7 +171,7 @@ impl<'a> Text<'a> {
         let mut bytes = 0;
         while bytes < out.len() && !self.is_empty() {
             let piece = self.take(out.len() - bytes);
-            copy(piece, &mut out[bytes..][..piece.len()]);
+            out[bytes..][..piece.len()].copy_from_slice(piece);
             bytes += piece.len();
         }
         bytes

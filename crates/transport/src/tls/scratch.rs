@@ -32,17 +32,6 @@ pub(super) fn batch_records() -> usize {
     (tcp::send_buffer_bytes() / 2 / MAX_TEXT_BYTES).clamp(MIN_BATCH_RECORDS, MAX_BATCH_RECORDS)
 }
 
-/// Copies text into a buffer or out of one. Above 2 KiB the C library would use `rep movsb`, which is several times slower on
-/// Zen 3 if the two are not aligned alike; and records are not aligned at all.
-pub(super) fn copy(from: &[u8], to: &mut [u8]) {
-    assert_eq!(from.len(), to.len());
-    // The compiler must not join the pieces again.
-    let piece_bytes = std::hint::black_box(2 << 10);
-    for (from, to) in from.chunks(piece_bytes).zip(to.chunks_mut(piece_bytes)) {
-        to.copy_from_slice(from);
-    }
-}
-
 /// A borrowed buffer. It holds whatever its last user left.
 pub(super) struct Scratch {
     buffer: *mut Buffer,
