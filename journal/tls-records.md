@@ -74,18 +74,30 @@ Nanoseconds to seal and to open 16 KiB in place, on Zen 5. A warm copy takes 150
 aws-lc would halve the cipher and need no copy where there is AVX-512, and double it on Zen 3. So we would need both libraries and a choice between them. It also puts its keys where C's `malloc` says,
 outside the memory that forked children find wiped, and takes minutes to build. graviola calls itself very new. The cipher is 3 to 5% of the job's cores and 4 to 13% of the lenders', so either would gain 2% of a job on some machines.
 
+## A wrong guess: `rep movsb`
+
+The lenders on Zen 3 spent more in `memmove` than in decrypting, and the C library copies over 2 KiB by an instruction that is slow there when misaligned. The commit titled
+"Copy TLS's text in pieces that the C library moves by vectors" avoids it. `memmove` fell from 10.3 to 8.9% of the lenders' cores while `rollup` generated, and the clock did not move: 2.49 and 2.24 s against 2.28.
+On Zen 5 it was 4 to 5% slower on warm lines. The likelier cause is that 120 lenders share 16 cores, and find their buffers cold.
+
 ## What was not built
 
 - **No staging copy.** ring works only in place. A read could land in its destination and be shifted down by `open_within`, but the reader's memory would hold sealed bytes beyond what it was told, and a write would
-  still copy. Both copies are about 8 µs of the 100 above; in `pagerank`, 1% of the job's time and 3% of the lenders'.
+  still copy. Both copies are about 8 µs of the 100 above; in `pagerank`, 1% of the job's time and 3% of the lenders'. In a phase that only writes they are up to a tenth of the lenders' cores, which makes the read the next thing to try.
 - **The CRC and the cipher in one pass.** That needs a cipher of our own. The CRC is a sixth of the cipher on warm bytes, and they are warm: it runs on the same 256 KiB just before or after.
 - **Anything for small messages.** 41 bytes take 0.12 µs to seal, beside 7 to 30 µs in the kernel. They allocate nothing now. Fewer of them is the only cure.
 - **Cheaper handshakes.** One takes about 0.5 ms at both ends together, against 0.04 in the clear: half for the curves, and much of the rest for faults in its two fresh stacks. 1,300 of them are 0.2% of a job's processor time, so
   a kept stack, which would have to be wiped, is not worth having. The caller's last message and its first words now go in one send, and a lender derives its identity only once it knows whose key the caller has. How long threads wait for handshakes was not measured.
 
+## What stands in the way
+
+At full size on Zen 3, `rollup` now takes 9.9 s against 9.1 in the clear, and `pagerank`'s build 9.4 against 7.7. That build's user time is 85 core-seconds against 67 for the job, and 63 against 36 for the lenders.
+A byte that is read passes the cipher twice, and one that is written four times, so 75 GB of the job's traffic are 150 to 300 GB for the cipher. At 0.15 s each that is from half to all of those 45 s, and the copies are the likely rest.
+What is left to gain is mostly in moving fewer bytes.
+
 ## How it is tested
 
 [The tests](../crates/transport/src/tls/tests/mod.rs) put stock rustls at the other end, in both roles: splits at every byte, renewals from both ends, full sockets, a change to every byte, replays, alerts, padding, and records
-that only a holder of the key could forge. `tests/fuzz` has the target `tls`. Of twelve faults that were put in on purpose, the tests missed one, a renewal's length in what counts as taken; it has a test now.
+that only a holder of the key could forge. `tests/fuzz` has the target `tls`, which found nothing in 830,000 inputs. Of twelve faults that were put in on purpose, the tests missed one, a renewal's length in what counts as taken; it has a test now.
 
 A surprise: the old tunnel shortened the slices that its reader passed in, which no socket does. No caller minded, but the benchmark above did.
