@@ -139,9 +139,7 @@ impl RunningFrame<'_> {
                 for other in 0..frame.runaheads.slices.len() {
                     self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
                 }
-                while self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived())
-                    && self.step_ahead(runahead, STEP_ITERATIONS)
-                {
+                while self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived()) && self.fill_wait(runahead) {
                     self.frame().job.cache.lane().poll();
                 }
                 // The round trips are too long for the work at hand, so none may be put off.
@@ -160,6 +158,16 @@ impl RunningFrame<'_> {
             }
             self.frame().runaheads.slices[runahead].rounds.next_round();
         }
+    }
+
+    /// Does some other work of a slice whose loop waits for its batch. False if there is none.
+    fn fill_wait(&mut self, runahead: usize) -> bool {
+        let frame = self.frame();
+        // The buffers that the loop has just left are free, so the next batch need not wait for this one.
+        if frame.may_deepen(runahead) {
+            frame.begin_ahead(runahead);
+        }
+        self.step_ahead(runahead, STEP_ITERATIONS)
     }
 
     /// Takes a step in each batch that a slice works on ahead of its loop, unless that would have to wait. False if there was
@@ -262,9 +270,14 @@ impl Frame {
         }
     }
 
+    /// Whether a slice may work on more than one batch at a time.
+    fn may_deepen(&mut self, runahead: usize) -> bool {
+        !self.is_sharing && self.feeds_only_traces(runahead)
+    }
+
     /// How many batches a slice is to be ahead of the one that its loop now begins.
     fn next_depth(&mut self, runahead: usize) -> usize {
-        let may_deepen = !self.is_sharing && self.feeds_only_traces(runahead);
+        let may_deepen = self.may_deepen(runahead);
         let fewest = if self.is_sharing { MIN_SHARING_AHEAD_ITERATIONS } else { STEP_ITERATIONS };
         let slice = &mut self.runaheads.slices[runahead];
         if !(slice.rounds.outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on()) {
@@ -364,7 +377,7 @@ impl Frame {
     fn begin_batch(&mut self, runahead: usize, mut batch: Batch, context_room_bytes: usize) {
         self.fed_by(runahead).for_each(|buffers| buffers.begin_batch(batch.iterations));
         let slice = &mut self.runaheads.slices[runahead];
-        slice.prepare_rounds();
+        slice.prepare_rounds(self.job);
         let contexts_room = slice.rounds.make_room(self.job, batch.iterations, context_room_bytes);
         let room = self.fed_by(runahead).map(|buffers| buffers.room_iterations()).fold(contexts_room, usize::min);
         if room < batch.iterations && !batch.is_local {

@@ -7,8 +7,9 @@ use farside_governor::backoff::Backoff;
 use farside_governor::batch::{Batches, FEW, Outcome};
 
 use crate::buffers::pipeline::{LOOP_STAGE, Pipeline};
+use crate::job::Job;
 use crate::readable::Snapshot;
-use crate::runahead::{Depth, GroupPrefetch, Rounds};
+use crate::runahead::{Depth, GroupPrefetch, Phase, Rounds};
 
 /// A slice's first access to a stream tells the stream where the loop is, if it comes this early in a batch. It need
 /// not come in the first iteration, as a stream may be read only for rows that pass a filter.
@@ -95,14 +96,16 @@ impl SliceState {
     }
 
     /// Prepares the selected rounds for a new batch, which follows that of the stage before, if there is one.
-    pub fn prepare_rounds(&mut self) {
+    pub fn prepare_rounds(&mut self, job: &Job) {
         let stage = self.rounds.selected();
         let (earlier, rest) = self.rounds.stages_mut().split_at_mut(stage);
         let (rounds, later) = rest.split_first_mut().expect("it is selected");
         if let Some(last) = earlier.last() {
             rounds.follow(last);
         }
-        earlier.iter_mut().take(1).chain(later).for_each(|over| rounds.inherit_memory(over));
+        // What was begun at a later stage has been given up.
+        later.iter_mut().for_each(|given_up| given_up.phase = Phase::Done);
+        later.iter_mut().chain(earlier).for_each(|other| rounds.inherit_memory(job, other));
     }
 
     /// Lets the loop run its next interval.

@@ -84,9 +84,15 @@ impl OrderedGather {
         }
     }
 
-    /// Whether the next batch is to fetch windows, by what became of the loop's.
+    /// The last batch that its slice has finished: the loop's, or else the one whose buffer is about to be used again.
+    fn last_finished(&self) -> &BatchBuffer {
+        Some(self.batch.of_loop()).filter(|batch| batch.trace.is_sealed()).unwrap_or(&self.batch)
+    }
+
+    /// Whether the next batch is to fetch windows, by what became of the last.
     fn wants_windows(&mut self) -> bool {
-        let last = self.batch.of_loop();
+        let last = self.last_finished();
+        let has_stragglers = last.has_stragglers;
         match last.windows.as_ref().and_then(Windows::have_paid) {
             Some(true) => self.windowing.succeed(),
             Some(false) => self.windowing.fail(),
@@ -94,7 +100,7 @@ impl OrderedGather {
         }
         // A forecast has the stragglers' records already.
         let may_have = self.forecast.is_none() && self.record_bytes <= windows::MAX_RECORD_BYTES;
-        may_have && last.has_stragglers && self.windowing.take_chance()
+        may_have && has_stragglers && self.windowing.take_chance()
     }
 
     /// The record that holds an access. `None` if it is not all in the object.
@@ -187,7 +193,7 @@ impl Buffer for OrderedGather {
 impl Batched for OrderedGather {
     fn begin_batch(&mut self, iterations: usize) {
         self.stop_following();
-        let last = self.batch.of_loop();
+        let last = self.last_finished();
         let (last_wanted, last_iterations) = (last.wanted(), last.iterations.max(1));
         let records = if last.overflowed { 3 } else { 1 } * last.used() * iterations / last_iterations;
         let wants_windows = self.wants_windows();

@@ -7,13 +7,15 @@ use farside_abi::{FanOut, PAGE_BYTES, Runahead, SliceDescriptor, Start};
 use farside_governor::batch::{Batch, Outcome};
 
 use super::group_prefetch::GroupPrefetch;
-use crate::buffers::BufferMemory;
+use crate::buffers::{BufferMemory, copy};
 use crate::job::Job;
 
 /// The most rounds in a batch, and so the longest chain of dependent loads that a slice follows.
 const MAX_ROUNDS: usize = 64;
 /// The most suspended iterations. No gather has more records for them to wait for.
 const MAX_CONTEXTS: usize = 64 << 10;
+/// The room for the contexts of a batch's stragglers is one part in this many of that for all.
+const SMALL_ROOM_DIVISOR: usize = 16;
 
 /// What a batch does next.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -72,9 +74,32 @@ impl Rounds {
         (self.needed_bytes, self.outcome) = (earlier.needed_bytes, earlier.outcome);
     }
 
-    /// Takes the room for contexts from a batch that is over, unless it has some.
-    pub fn inherit_memory(&mut self, over: &mut Self) {
-        self.memory = self.memory.take().or_else(|| over.memory.take());
+    /// Takes the room for contexts from another batch, if that has more and is over or down to its stragglers. So a large room is
+    /// needed only for each batch that is in its long rounds. This batch must then begin.
+    pub fn inherit_memory(&mut self, job: &Job, other: &mut Self) {
+        if other.memory_bytes() <= self.memory_bytes() || other.phase == Phase::Running {
+            return;
+        }
+        if other.phase != Phase::Done {
+            let small_bytes = other.memory_bytes() / SMALL_ROOM_DIVISOR;
+            // The stragglers must not come to the end of their room, and so must not multiply.
+            let least_bytes = other.suspended.len() + other.descriptor().context_bytes as usize;
+            if other.descriptor().fan_out != FanOut::One || least_bytes > small_bytes {
+                return;
+            }
+            if self.memory_bytes() < least_bytes {
+                self.memory = BufferMemory::new(job, small_bytes);
+            }
+            let Some(start) = self.memory.as_ref().map(BufferMemory::address) else { return };
+            // SAFETY: the contexts lie in the other's memory, and this one has room for them.
+            unsafe { copy(other.suspended.start, start, other.suspended.len()) };
+            other.suspended = start..start + other.suspended.len();
+        }
+        std::mem::swap(&mut self.memory, &mut other.memory);
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.memory.as_ref().map_or(0, BufferMemory::bytes)
     }
 
     /// Whether its loads have depended on each other for more than two rounds.
@@ -133,7 +158,7 @@ impl Rounds {
     }
 
     fn part_bytes(&self) -> usize {
-        self.memory.as_ref().map_or(0, |memory| memory.bytes() / self.parts())
+        self.memory_bytes() / self.parts()
     }
 
     pub fn next_round(&mut self) {
