@@ -53,4 +53,4 @@ A loop that was right to leave its plan now loses about 3% to tries, and a chang
 - A loop of under 3.2 s in all serves no whole term. If its record shuns the plan, it comes back only when the halved record has run out, after some 25 nights.
 - A sweep that has only hints changes its way only on entry, and needs four long sweeps for a move.
 - The runs at 300 GB have not been repeated.
-- Jobs may have become slower after a lowered budget. `forward_star` took twice as long, and the scenario `budget-falls-far` fetched 14.2 GB for 7.3, in one run of each. Its third insert took 131 and 54 s beside 61 and 49 s. The machine was crowded, and that expiring verdicts are the cause is only a guess.
+- Jobs may have become slower after a lowered budget. `forward_star` took twice as long, and the scenario `budget-falls-far` fetched 14.2 GB for 7.3, in one run of each. Its third insert took 131 and 54 s beside 61 and 49 s. The machine was crowded, and that expiring verdicts are the cause is only a guess. [A second look](paging-what-got-slower.md#the-lowered-budget) cleared `forward_star`, but not the scenario.

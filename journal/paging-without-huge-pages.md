@@ -25,3 +25,12 @@ Such a line leaves no spare. So tables, pinned objects and lines that have come 
 A line with a protection, a wire or a missing page, or in a job with devices, counts as dirty when it leaves.
 
 **A frame that has been copied serves the next fetch,** if the budget has room for both. Before, the kernel made and cleared a frame for each line, and dropped it in eight steps.
+
+The two changes were not measured apart. By the clock, in one pair each, the job took 7.3 s for 10.9 without huge pages, and 14.3 s for 20.0 without moves; the machine's speed accounts for much of the first.
+
+## What is left
+
+- **Small pages cost about 2 µs each to get and free,** which is a millisecond a line, and most of what remains without huge pages.
+- While write-backs fill the reserve, the budget seldom has room to keep a frame. Making and dropping frames is then about a tenth of the handlers' time.
+- **Without moves a dirty line is copied twice:** by `mbind`, which tests it for pins, and then to its frame. Those take a quarter and about a seventh of the handlers' time.
+- **No affected kernel was run.** As far as we know, those flush the TLBs for each small page that moves, where this one flushes once for many. Dirty lines would cost more there than these figures say.

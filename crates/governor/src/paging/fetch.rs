@@ -189,7 +189,8 @@ impl Miss {
             let fits = !job.0.is_above(2 * RECENT_FAULTS);
             let block = Fetch::only(available.within(&block_around(page).into()));
             // Any thread's lone faults prove a table by filling most of a line. In small pages its probes take twice as long.
-            let is_filled = 4 * mapped.len() >= 3 * LINE_PAGES && !job.0.is_above(4);
+            // It is then fetched again, which pays only for a table that outlasts its evictions.
+            let is_filled = 4 * mapped.len() >= 3 * LINE_PAGES && self.heat > Heat::default() && !job.0.is_above(4);
             return Fetch { is_table: is_filled || is_random && fits && 2 * mapped.len() >= LINE_PAGES, ..block };
         }
         if self.is_local || !reads_on {
@@ -229,9 +230,22 @@ pub struct Habits {
     reads_far: Share,
     /// Faults of sweeps that had to wait for their line.
     outruns: Share,
+    /// Faults by which a sweep entered a line.
+    sweeps: Share,
 }
 
 impl Habits {
+    /// Notes a fault on a missing page.
+    pub fn note_miss(&self, is_sweep: bool) {
+        self.sweeps.note(is_sweep, 1, 4 * RECENT_FAULTS);
+    }
+
+    /// How far a stream may go on by runs, before it must fault at a line's edge and so become a sweep. The long streams of a thread
+    /// that seldom sweeps are a column store's, and end before whole lines would have paid. See journal/paging-what-got-slower.md.
+    pub fn max_stream_pages(&self, sweep_pages: usize) -> usize {
+        if self.sweeps.is_above(8) { sweep_pages } else { 4 * sweep_pages }
+    }
+
     /// How many lines to bring in ahead of a sweep, whose latest line `was_ready` or not. They take room and grow old before they
     /// are used, so a slow thread gets only one.
     pub fn lines_ahead(&self, was_ready: bool, capacity_lines: usize) -> usize {
@@ -300,13 +314,28 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_also_reads_on_makes_a_table_only_of_a_line_that_is_nearly_full() {
+    fn a_thread_that_also_reads_on_makes_a_table_only_of_a_line_that_has_come_back_and_is_nearly_full() {
         let (habits, job): (Habits, _) = Default::default();
-        let is_table = |pages| {
+        let is_table = |pages, heat| {
             habits.reads_on.note(true, 1, RECENT_FAULTS);
-            miss(500, (0..pages).into()).fetch(&habits, &job, |_| true).is_table
+            Miss { heat, ..miss(500, (0..pages).into()) }.fetch(&habits, &job, |_| true).is_table
         };
-        assert_eq!([LINE_PAGES / 2, LINE_PAGES / 4 * 3].map(is_table), [false, true]);
+        let [cold, warm, _] = Heat::ALL;
+        assert!(!is_table(LINE_PAGES / 4 * 3, cold));
+        assert!(!is_table(LINE_PAGES / 2, warm));
+        assert!(is_table(LINE_PAGES / 4 * 3, warm));
+    }
+
+    #[test]
+    fn a_thread_that_seldom_sweeps_keeps_its_streams_in_runs_for_longer() {
+        let habits = Habits::default();
+        let most_pages_after = |one_in: usize| {
+            for fault in 0..256 {
+                habits.note_miss(fault % one_in == 0);
+            }
+            habits.max_stream_pages(LINE_PAGES)
+        };
+        assert_eq!([3, 50].map(most_pages_after), [LINE_PAGES, 4 * LINE_PAGES]);
     }
 
     #[test]

@@ -47,7 +47,9 @@ impl Approach {
 impl Faults {
     /// Judges a fault on a missing page, by a thread with this `credit`.
     pub(super) fn approach(&self, id: LineId, page: usize, credit: &Credit) -> Approach {
-        let entry = Direction::entering_at(page, EDGE_PAGES).map(|direction| (direction, self.history(id, direction)));
+        let sweep_pages = self.sweep_pages();
+        let entry = Direction::entering_at(page, EDGE_PAGES)
+            .map(|direction| (direction, self.history(id, direction, sweep_pages)));
         let Some(mut line) = self.lines.line_at(id.start()) else { return Approach::Stream { pages: 0 } };
         if let Some(trial) = &mut line.trial {
             if !trial.passes_with_fault() {
@@ -60,7 +62,7 @@ impl Faults {
         }
 
         let Some((direction, pages)) = entry else { return Approach::Stream { pages: 0 } };
-        if pages < self.sweep_pages() {
+        if pages < sweep_pages {
             return Approach::Stream { pages };
         }
         // Fresh lines come whole anyway, and cost no fetch.

@@ -91,10 +91,10 @@ impl Faults {
         fetch::sweep_pages(self.budget.capacity_bytes() / PAGE_BYTES)
     }
 
-    /// How many pages in a row are mapped behind a stream that enters `line`, as far as it takes to make a sweep.
-    fn history(&self, line: LineId, direction: Direction) -> usize {
+    /// How many pages in a row are mapped behind a stream that enters `line`, if that is less than `enough`.
+    fn history(&self, line: LineId, direction: Direction, enough: usize) -> usize {
         let behind = |steps: isize| self.lines.line_at(line.step(-steps * direction as isize)?.start());
-        direction.history((1..).map_while(behind).map(|line| line.pages().mapped), self.sweep_pages())
+        direction.history((1..).map_while(behind).map(|line| line.pages().mapped), enough)
     }
 
     fn progress(&self) -> Progress {
@@ -183,6 +183,9 @@ impl Handler {
             habits,
             approach: if fault.missing { faults.approach(line, page, credit) } else { Approach::Stream { pages: 0 } },
         };
+        if fault.missing {
+            habits.note_miss(access.approach.sweep().is_some());
+        }
         let was_ready = faults.lines.line_at(fault.address).is_some_and(|line| line.state() == State::Staged);
         let is_whole = faults.evictor.timing_regret(line, page, || self.resolve(&access));
 
@@ -196,7 +199,7 @@ impl Handler {
             faults.repeats.note_swept_line(faults.budget.capacity_bytes() / PAGE_BYTES);
             faults.want_lines_ahead(&access, direction, was_ready);
         }
-        self.map_pieces_ahead();
+        self.map_pieces_ahead(habits);
         faults.evictor.clean_ahead();
     }
 
@@ -262,7 +265,7 @@ impl Handler {
                     return false;
                 }
                 self.to_wake = self.to_wake.without(&(access.page..access.page + 1).into());
-                self.map_pieces_ahead();
+                self.map_pieces_ahead(access.habits);
             } else if machine.has_sectors() {
                 drop(line);
                 faults.sharing.recall(access.line);

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use farside_abi::LINE_BYTES;
 use farside_governor::paging::ages::Heat;
 use farside_governor::paging::extents::Extents;
-use farside_governor::paging::fetch::{Direction, Fetch, MAX_PIECE_PAGES, Miss, next_piece};
+use farside_governor::paging::fetch::{Direction, Fetch, Habits, MAX_PIECE_PAGES, Miss, next_piece};
 use farside_store::lanes::{LaneGuard, Ticket};
 use farside_store::{Class, Op};
 
@@ -80,12 +80,13 @@ impl Handler {
     }
 
     /// Maps what has been ordered beside the first piece, and then the rest of its extent in the next line.
-    pub(super) fn map_pieces_ahead(&mut self) {
+    pub(super) fn map_pieces_ahead(&mut self, habits: &Habits) {
         let Some(mut order) = self.order.take() else { return };
         self.finish(&mut order);
         let (Some(look), Some(next)) = (self.look_ahead.take(), order.line.step(1)) else { return };
         // A stream that is long enough must fault at the next line's edge, or it would never be seen to be a sweep.
-        if self.faults.history(next, Direction::Up) >= self.faults.sweep_pages() {
+        let max_pages = habits.max_stream_pages(self.faults.sweep_pages());
+        if self.faults.history(next, Direction::Up, max_pages) >= max_pages {
             return;
         }
         let Some(line) = self.faults.lines.line_at(next.start()) else { return };
