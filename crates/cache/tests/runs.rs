@@ -30,9 +30,10 @@ fn saved_line(cache: &'static Cache) -> Far {
 fn a_line_moves_by_the_run() {
     let cache = support::start_with(64 << 20, |config| config.unreachable_timeout = Duration::from_secs(5));
     let _too_large_to_fit = Far::new(cache, 64);
+    // It needs a thread without habits, and a new one may share this one's.
+    a_line_that_is_used_at_random_comes_back_whole(cache);
     a_store_to_a_line_that_has_just_left_takes_back_one_run(cache);
     zeros_cross_the_network_in_neither_direction(cache);
-    a_line_that_is_used_at_random_comes_back_whole(cache);
     for fails in [false, true] {
         other_pages_are_freed_and_written_during_a_write_back(cache, fails);
     }
@@ -71,8 +72,7 @@ fn zeros_cross_the_network_in_neither_direction(cache: &'static Cache) {
 fn a_line_that_is_used_at_random_comes_back_whole(cache: &'static Cache) {
     let far = saved_line(cache);
     let pages = [40, 300, 170, 420, 100].into_iter();
-    // A new thread has no habits.
-    std::thread::scope(|scope| drop(scope.spawn(|| pages.clone().for_each(|page| word(&far, page).store(2, Relaxed)))));
+    pages.clone().for_each(|page| word(&far, page).store(2, Relaxed));
     assert_eq!(cache.home(far.range().start), Home::Mapped);
     assert!((0..PAGES).all(|page| word(&far, page).load(Relaxed) == 1 + u64::from(pages.clone().any(|it| it == page))));
 }
