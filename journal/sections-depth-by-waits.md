@@ -1,3 +1,55 @@
 # A slice gets further batches ahead if its loop keeps waiting
 
-**Problem.** What a slice had in flight did not grow with the round trip: one batch, or two for chains.
+**Problem.** What a slice had in flight did not grow with the round trip: one batch, or two for chains. `rollup`'s lookup works on a batch for about 0.3 ms, and a typical wait among 120 lenders is as long.
+It waited for 27 thread-seconds at 16 GiB, and at a round trip of 2 ms it took four times as long as at 20 µs. `join`'s probe idled for a fifth of its time once it made [fewer sends](sections-stragglers.md).
+
+Unless it says otherwise: 1 GiB and 16 lenders under TLS, on a crowded machine. **Believe the waits, which are in thread-seconds, before the seconds.** Every answer was right.
+
+## The next batch begins during the wait
+
+When the loop moves on, the buffers that it leaves are free. But the next batch began only once the loop's own had arrived, so they lay idle just when the thread had nothing to do.
+It now begins before that wait. So a slice has one more batch in flight whenever it needs one, for no further memory.
+
+That batch also needs room for its contexts, 2 MB in `join`. It takes that from a batch which is down to its stragglers, and gives it a small one.
+
+Alternating runs with one thread, and 500 µs:
+
+| | Before | After |
+|---|---|---|
+| `join`'s waits for gathers | 7.6, 8.0 | **4.7, 5.1** |
+| Its probe, s | 18.3, 16.8 | 14.7, 13.8 |
+| Its sends, k | 72, 72 | 75, 75 |
+| `rollup`'s waits for gathers, one run | 1.5 | **0.3** |
+| Its lookup, s | 3.1 | 2.3 |
+
+## Further batches, by the waits
+
+A batch is late if the loop has waited for over a twelfth of its time. After four more late batches than not, the slice gets a further one, up to seven. It needs *memory at hand*: all of the thread's buffers must stay within three eighths of what pins leave of its share.
+What is ahead is lost when a loop ends, so each further batch is also earned anew in each run of the loop, by four that it has used.
+
+The slice's input must keep up. So a stream whose slice has to wait, and holds most of the ring, gets up to three further rings, by the same rule for memory. An earlier study found that neither helps without the other.
+
+`rollup` with 2 threads at 12% local, one run each, before the change above:
+
+| Round trip | | Batches ahead, mostly | Waits for gathers; for their input | Lookup, s | GB read |
+|---|---|---|---|---|---|
+| 20 µs | Before | 1 | 1.2; under 0.1 | 2.07 | 1.69 |
+| | After | 2 or 3 | 0.2; 0.5 | 2.15 | 1.75 |
+| 1 ms | Before | 1 | 1.9; 0.1 | 1.68 | 1.66 |
+| | After | 4 | 0.3; 0.3 | **1.01** | 1.83 |
+
+The lenders had to share two cores with other work, which is why the loop waited at 20 µs too. The further bytes are those beyond the end of each thread's part, which has only a hundred batches here.
+
+**A loop that does not wait pays** two readings of the clock for each batch, and gets no further buffer. A unit test holds that, also for a lender that pauses now and then.
+
+| Option | Against it |
+|---|---|
+| Size by the measured round trip | The depth also depends on the loop's speed, on the number of rounds, and on the slowest of eight lenders. The wait has all of those in it |
+| Always two or three batches | At 16 GiB on a disturbed host, `rollup`'s lookup took 4.06 s with one, 3.92 with two and 4.34 with three, all with the old ring. A study lost a tenth by it at 20 µs |
+| Take batches back when the waits end | Their buffers stay in the rotation until the frame rests, so it would gain nothing |
+| Longer batches | [Tried](sections-batch-length.md): they leave the processor's cache |
+
+## What stands in the way
+
+At 8% local, `join`'s buffers already take more than is at hand, so it gets no further batch, however long the round trip. [Less bookkeeping for each record](sections-stragglers.md#what-stands-in-the-way) would change that.
+A stream that no slice reads keeps its ring, as do hashed gathers and the shared cache their one batch.
