@@ -68,7 +68,7 @@ The two bold losses came while the machine was at its busiest. Otherwise `star_j
 - **A third batch ahead, always.** The commit "Try stragglers that ride with long rounds, by switches" has it. Each stage takes 5 MB, so at 8% local the batches fell to 21,000 rows, and a small run made 156k sends for 125k.
   In the night, on a disturbed host, it probed in 15.7-16.2 s against 17.5, in single runs. So a slice now gets it only if its loop waits, and memory is at hand.
 - **Windows at first cost a miss in every third batch.** The runtime takes a want that equals the last one for a repeat. With windows every want goes through it, so a hot key's second iteration had no entry of its own.
-  One run in that state fetched twice the bytes. It did not recur in the runs since the mend, and its cause was not traced further.
+  One run in that state fetched twice the bytes, as its slice kept starting again. The test's hot key does the same without the mend.
 - **We guessed that the probe restarts often,** as rayon alternates between two copies of the nest. With 16 threads its buffers began afresh only 86 times.
 - **Stragglers in other threads' sends** were not built again. They would save sends and add latency, and the night says that latency is the dearer.
 
