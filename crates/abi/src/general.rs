@@ -163,4 +163,22 @@ pub enum Library {
     MayRehash,
     /// OpenMP's `__kmpc_dispatch_next`. Which chunk a thread gets next is up to the others, so its twin stops there.
     NextChunk,
+    /// `>>` into the character at `b`; or, if `c` is zero, `std::istream::get` into it.
+    ExtractCharacter,
+    /// The `std::istream::get` that returns its character.
+    GetCharacter,
+    /// `std::istream::peek`.
+    PeekCharacter,
+    /// `std::istream::ignore`.
+    Ignore,
+    /// `strtok_r`; or `strtok`, if `c` is null.
+    NextToken,
+    /// `strsep`.
+    NextField,
+    /// The first two arguments of `sscanf`.
+    BeginTextScan,
+    /// The first two arguments of `fscanf`.
+    BeginFileScan,
+    /// Each further argument of either. The last gives the call's result.
+    ScanField,
 }

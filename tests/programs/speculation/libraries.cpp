@@ -56,6 +56,35 @@ static void files(size_t rows) {
     }
 }
 
+// Keys that are split from the other fields of a file's rows. Each way reads all the rows.
+static void split_rows(size_t rows) {
+    std::vector<uint64_t> table(rows * 80);
+    for (uint64_t &value : table) value = random_bits();
+    char path[] = "/tmp/rows.XXXXXX", line[64], name[16], comma;
+    FILE *file = fdopen(mkstemp(path), "w+");
+    for (size_t row = 0; row < rows; row++) fprintf(file, "ab,1.5,%zu\n", size_t(random_bits() % table.size()));
+    rewind(file);
+    std::ifstream extracted(path), ignored(path);
+    unlink(path);
+
+    size_t key;
+    double weight;
+    while (extracted >> comma >> comma >> comma >> weight >> comma >> key) add(table[key]);
+    while (ignored.ignore(16, ',') >> weight && ignored.get() == ',' && ignored >> key) add(table[key]);
+    while (fscanf(file, "%15[^,],%*f,%zu\n", name, &key) == 2) add(table[key]);
+    for (rewind(file); fgets(line, sizeof line, file);)
+        if (sscanf(line, "%2s,%lf,%zu", name, &weight, &key) == 3) add(table[key]);
+    for (rewind(file); fgets(line, sizeof line, file);) {
+        strtok(line, ","), strtok(nullptr, ",");
+        add(table[atol(strtok(nullptr, ",\n"))]);
+    }
+    for (rewind(file); fgets(line, sizeof line, file);) {
+        char *rest = line;
+        strsep(&rest, ","), strsep(&rest, ",");
+        add(table[atol(rest)]);
+    }
+}
+
 // It makes a few nodes take much memory.
 struct Wide {
     uint64_t words[24];
@@ -85,6 +114,7 @@ int main(int, char **arguments) {
     const size_t rows = atol(arguments[2]);
     if (kind == "texts" || kind == "all") texts(rows);
     if (kind == "files" || kind == "all") files(rows);
+    if (kind == "fields" || kind == "all") split_rows(rows);
     if (kind == "tables" || kind == "all") tables(rows);
     if (kind == "tree" || kind == "freed_tree" || kind == "all") tree(rows, kind != "tree");
     printf("%lx\n", digest);

@@ -58,6 +58,22 @@ pub enum Known {
     ExtractFloat(u8),
     /// `(stream, to, bytes)`.
     ExtractBytes,
+    /// `(stream, to)`, after any white space.
+    ExtractCharacter,
+    /// `(stream)`, or `(stream, to)`.
+    GetCharacter,
+    /// `(stream)`.
+    PeekCharacter,
+    /// `(stream)`, `(stream, most_bytes)` or `(stream, most_bytes, delimiter)`.
+    Ignore,
+    /// `(string, delimiters)`, or `(string, delimiters, cursor)`.
+    NextToken,
+    /// `(cursor, delimiters)`.
+    NextField,
+    /// `(string, format, ..)`.
+    ScanText,
+    /// `(file, format, ..)`.
+    ScanFile,
     /// `(ios, buffer)`.
     AttachBuffer,
     /// `(buffer, start, ..)`.
@@ -112,7 +128,11 @@ const TABLE: &[(Known, &[&str])] = &[
     (Known::WriteToStream, &["_ZSt16__ostream_insertIcSt11char_traitsIcEE*"]),
     (Known::ReadLine, &["fgets", "fgets_unlocked"]),
     (Known::ReadLineToBlock, &["getline", "__getdelim"]),
-    // `std::getline`, `>>` and `read` on streams of `char`, and what the constructor of a string stream calls.
+    (Known::NextToken, &["strtok", "strtok_r"]),
+    (Known::NextField, &["strsep"]),
+    (Known::ScanText, &["sscanf", "__isoc99_sscanf", "__isoc23_sscanf"]),
+    (Known::ScanFile, &["fscanf", "__isoc99_fscanf", "__isoc23_fscanf"]),
+    // `std::getline`, `>>`, `read` and their kin on streams of `char`, and what the constructor of a string stream calls.
     (Known::ExtractLine, &["_ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx11*"]),
     (Known::ExtractWord, &["_ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx11*"]),
     (Known::ExtractInteger(2), &["_ZNSirsERs", "_ZNSi10_M_extractIt*"]),
@@ -122,6 +142,10 @@ const TABLE: &[(Known, &[&str])] = &[
     (Known::ExtractFloat(4), &["_ZNSi10_M_extractIf*"]),
     (Known::ExtractFloat(8), &["_ZNSi10_M_extractId*"]),
     (Known::ExtractBytes, &["_ZNSi4readEPcl"]),
+    (Known::ExtractCharacter, &["_ZStrsIcSt11char_traitsIcEERSt13basic_istreamIT_T0_ES6_RS3_"]),
+    (Known::GetCharacter, &["_ZNSi3getEv", "_ZNSi3getERc"]),
+    (Known::PeekCharacter, &["_ZNSi4peekEv"]),
+    (Known::Ignore, &["_ZNSi6ignoreEv", "_ZNSi6ignoreEl", "_ZNSi6ignoreEli"]),
     (Known::AttachBuffer, &["_ZNSt9basic_iosIcSt11char_traitsIcEE4initEPSt15basic_streambufIcS1_E"]),
     (Known::OpenString, &["_ZNSt7__cxx1115basic_stringbufIcSt11char_traitsIcESaIcEE7_M_syncEPcmm"]),
     (Known::NeedsRehash, &["stand_in._ZNKSt8__detail20_Prime_rehash_policy14_M_need_rehashEmmm*"]),

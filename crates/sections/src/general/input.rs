@@ -8,7 +8,7 @@ use super::addresses::WORD;
 use super::memory::{MAX_BYTES, Memory};
 
 /// In glibc's `FILE` and in `std::streambuf`: where the cursor is. The end of the buffered bytes comes next.
-const FILE_CURSOR: usize = 8;
+pub(super) const FILE_CURSOR: usize = 8;
 const BUFFER_CURSOR: usize = 16;
 /// In `std::streambuf`, the start of the buffered bytes; and in `std::stringbuf`, the string.
 const BUFFER_START: usize = 8;
@@ -25,7 +25,7 @@ const STRING_CAPACITY: usize = 16;
 const SHORT_CAPACITY: usize = 15;
 
 /// The first address from `start` on whose byte is not to be skipped, or else `end`.
-fn skip(memory: &mut Memory, start: usize, end: usize, is_skipped: impl Fn(u8) -> bool) -> Option<usize> {
+pub(super) fn skip(memory: &mut Memory, start: usize, end: usize, is_skipped: impl Fn(u8) -> bool) -> Option<usize> {
     let mut at = start;
     while at < end.min(start.saturating_add(MAX_BYTES)) {
         let (word, known) = memory.bytes_at(at);
@@ -39,7 +39,12 @@ fn skip(memory: &mut Memory, start: usize, end: usize, is_skipped: impl Fn(u8) -
     (at == end).then_some(end)
 }
 
-fn is_space(byte: u8) -> bool {
+pub(super) fn byte_at(memory: &mut Memory, address: usize) -> Option<u8> {
+    let mut byte = [0];
+    (memory.read(address, &mut byte) == 0).then_some(byte[0])
+}
+
+pub(super) fn is_space(byte: u8) -> bool {
     byte.is_ascii_whitespace()
 }
 
@@ -51,7 +56,7 @@ pub(super) fn parse_integer(memory: &mut Memory, start: usize, end: usize, base:
     parsed.map(|(value, _)| value)
 }
 
-fn integer(memory: &mut Memory, start: usize, end: usize, radix: u32) -> Option<(usize, usize)> {
+pub(super) fn integer(memory: &mut Memory, start: usize, end: usize, radix: u32) -> Option<(usize, usize)> {
     let value = std::cell::Cell::new(0usize);
     let first = skip(memory, start, end, is_space)?;
     let sign = memory.bytes_at(first).0[0];
@@ -69,15 +74,15 @@ pub(super) fn parse_float(memory: &mut Memory, start: usize, end: usize) -> Opti
     None
 }
 
-fn float_end(memory: &mut Memory, start: usize, end: usize) -> Option<usize> {
+pub(super) fn float_end(memory: &mut Memory, start: usize, end: usize) -> Option<usize> {
     let first = skip(memory, start, end, is_space)?;
     skip(memory, first, end, |byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte))
 }
 
 /// The unread bytes of a stream.
-struct Unread {
-    start: usize,
-    end: usize,
+pub(super) struct Unread {
+    pub start: usize,
+    pub end: usize,
     /// Where `start` is kept.
     cursor: usize,
     /// Where the state of a stream is kept that has nothing beyond its buffer.
@@ -85,7 +90,7 @@ struct Unread {
 }
 
 impl Unread {
-    fn at(memory: &mut Memory, cursor: usize) -> Option<Self> {
+    pub fn at(memory: &mut Memory, cursor: usize) -> Option<Self> {
         let (start, end) = (memory.word(cursor)?, memory.word(cursor.wrapping_add(WORD))?);
         (start <= end && end.cast_signed() >= 0).then_some(Self { start, end, cursor, final_state: None })
     }
@@ -100,7 +105,7 @@ impl Unread {
     }
 
     /// Moves past an item that ends at `stop`, and past so many bytes of delimiter.
-    fn consume(&self, memory: &mut Memory, stop: usize, delimiter_bytes: usize) -> Option<()> {
+    pub fn consume(&self, memory: &mut Memory, stop: usize, delimiter_bytes: usize) -> Option<()> {
         if stop >= self.end {
             memory.is_blocked |= self.final_state.is_none();
             memory.set_value(self.final_state?, 4, Some(if stop == self.start { END_BIT | FAIL_BIT } else { END_BIT }));
@@ -126,7 +131,7 @@ pub(super) fn read_line_to_block(memory: &mut Memory, block: usize, file: usize)
     Some(memory.word(file.wrapping_add(FILE_CURSOR))?.wrapping_sub(start))
 }
 
-fn put_text(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
+pub(super) fn put_text(memory: &mut Memory, to: usize, from: usize, bytes: usize) {
     memory.copy(to, from, bytes);
     memory.set_value(to.wrapping_add(bytes), 1, Some(0));
 }
@@ -170,6 +175,28 @@ pub(super) fn extract_number(memory: &mut Memory, [stream, to, bytes]: [usize; 3
     unread.consume(memory, stop, 0)?;
     memory.set_value(to, bytes.min(WORD), value);
     Some(())
+}
+
+/// `>>` into a character, which `skips_spaces`; or else `std::istream::get`.
+pub(super) fn extract_character(memory: &mut Memory, stream: usize, skips_spaces: bool) -> Option<usize> {
+    let unread = Unread::of_stream(memory, stream)?;
+    let at = skip(memory, unread.start, unread.end, |byte| skips_spaces && is_space(byte))?;
+    unread.consume(memory, at, 1)?;
+    byte_at(memory, at).filter(|_| at < unread.end).map(usize::from)
+}
+
+/// `std::istream::peek`.
+pub(super) fn peek_character(memory: &mut Memory, stream: usize) -> Option<usize> {
+    let unread = Unread::of_stream(memory, stream).filter(|unread| unread.start < unread.end)?;
+    byte_at(memory, unread.start).map(usize::from)
+}
+
+/// `std::istream::ignore`.
+pub(super) fn ignore(memory: &mut Memory, stream: usize, most: usize, delimiter: usize) -> Option<()> {
+    let unread = Unread::of_stream(memory, stream)?;
+    let last = unread.end.min(unread.start.saturating_add(most.saturating_sub(1)));
+    let stop = skip(memory, unread.start, last, |byte| usize::from(byte) != delimiter)?;
+    unread.consume(memory, stop, most.min(1))
 }
 
 /// `std::istream::read`.

@@ -7,8 +7,8 @@ use farside_abi::SECTOR_BYTES;
 use farside_abi::general::Library;
 
 use super::addresses::WORD;
-use super::input;
 use super::memory::{MAX_BYTES, Memory};
+use super::{input, scanning};
 
 #[inline]
 pub(super) fn imitate(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) -> Option<usize> {
@@ -82,6 +82,25 @@ fn imitate_any(memory: &mut Memory, function: Library, [a, b, c]: [usize; 3]) ->
         Library::ExtractInteger => input::extract_number(memory, [a, b, c], false).map(|()| a),
         Library::ExtractFloat => input::extract_number(memory, [a, b, c], true).map(|()| a),
         Library::ExtractBytes => input::extract_bytes(memory, a, b, c).map(|()| a),
+        Library::ExtractCharacter => {
+            let character = input::extract_character(memory, a, c != 0);
+            memory.set_value(b, 1, character);
+            Some(a)
+        }
+        Library::GetCharacter => input::extract_character(memory, a, false),
+        Library::PeekCharacter => input::peek_character(memory, a),
+        Library::Ignore => input::ignore(memory, a, b, c).map(|()| a),
+        Library::NextToken => scanning::next_token(memory, a, b, if c == 0 { scanning::TOKEN_CURSOR } else { c }),
+        Library::NextField => scanning::next_field(memory, a, b),
+        Library::BeginTextScan => {
+            scanning::begin_text_scan(memory, a, b);
+            None
+        }
+        Library::BeginFileScan => {
+            scanning::begin_file_scan(memory, a, b);
+            None
+        }
+        Library::ScanField => scanning::scan_field(memory, a),
         Library::AttachBuffer => {
             input::attach_buffer(memory, a, b);
             None

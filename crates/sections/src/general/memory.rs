@@ -20,7 +20,9 @@ use crate::readable::Snapshot;
 pub(super) const MAX_BYTES: usize = 2048;
 /// Addresses that exist only in the overlay: a twin's local variables, and then the blocks that it allocates.
 const PRIVATE: Range<usize> = VARIABLES.start..VARIABLES.start + (1 << 40);
-const FIRST_BLOCK: usize = VARIABLES.end;
+/// A sector for what the imitated functions keep between their calls. No block has this address.
+pub(super) const LIBRARY_STATE: usize = VARIABLES.end;
+const FIRST_BLOCK: usize = LIBRARY_STATE + SECTOR_BYTES;
 /// The distance between those blocks. It is an odd number of sectors, so that they use different views.
 const BLOCK_BYTES: usize = (1 << 20) + 3 * SECTOR_BYTES;
 /// The pages of unknown local memory that one episode may have the kernel copy.

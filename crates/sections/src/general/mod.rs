@@ -20,6 +20,7 @@ mod pass;
 mod pointers;
 mod registry;
 mod room;
+mod scanning;
 mod sites;
 mod stacks;
 mod sweeps;

@@ -96,6 +96,12 @@ fn stand_ins_for_libstdcxx_behave_as_the_library_does() {
     assert_general_run_agrees(&program, &tuned);
 }
 
+/// Any one of the six ways would wait for over half of the rows, were it not followed.
+#[test]
+fn general_code_is_foreseen_through_the_usual_ways_of_splitting_a_row() {
+    assert_is_foreseen("fields", 200_000, 4);
+}
+
 #[test]
 fn general_code_is_foreseen_through_texts_files_and_tables() {
     ["texts", "files", "tables"].into_iter().for_each(|kind| assert_is_foreseen(kind, 300_000, 4));

@@ -44,6 +44,16 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
             (Library::ExtractFloat, [stream, to, unit.i64(bytes.into())])
         }
         (Some(Known::ExtractBytes), _) => (Library::ExtractBytes, padded),
+        (Some(Known::ExtractCharacter), &[stream, to]) => (Library::ExtractCharacter, [stream, to, unit.i64(1)]),
+        (Some(Known::GetCharacter), &[_, _]) => (Library::ExtractCharacter, padded),
+        (Some(Known::GetCharacter), _) => (Library::GetCharacter, padded),
+        (Some(Known::PeekCharacter), _) => (Library::PeekCharacter, padded),
+        (Some(Known::Ignore), &[stream]) => (Library::Ignore, [stream, unit.i64(1), unlimited]),
+        (Some(Known::Ignore), &[stream, most]) => (Library::Ignore, [stream, most, unlimited]),
+        (Some(Known::Ignore), _) => (Library::Ignore, padded),
+        (Some(Known::NextToken), _) => (Library::NextToken, padded),
+        (Some(Known::NextField), _) => (Library::NextField, padded),
+        (Some(Known::ScanText | Known::ScanFile), &[_, _, .., last]) => (Library::ScanField, [last, zero, zero]),
         (Some(Known::AttachBuffer), _) => (Library::AttachBuffer, padded),
         (Some(Known::OpenString), _) => (Library::OpenString, padded),
         (Some(Known::NextChunk), _) => (Library::NextChunk, [zero, zero, zero]),
@@ -54,10 +64,23 @@ pub fn imitation(call: Value) -> Option<(Library, [Value; 3])> {
     operands.iter().all(|operand| is_word(operand.ty())).then_some((function, operands))
 }
 
-/// The operands of [`Library::MayRehash`], if it comes before this call. A twin cannot follow the library's choice to rehash.
-pub fn may_rehash(call: Value) -> Option<[Value; 3]> {
-    let operands = *call.arguments().first_chunk().filter(|_| Known::called_by(call) == Some(Known::NeedsRehash))?;
-    operands.iter().all(|operand: &Value| is_word(operand.ty())).then_some(operands)
+/// The imitations that come before a call's own, or before its twin.
+pub fn preludes(call: Value) -> Vec<(Library, [Value; 3])> {
+    let Some(zero) = call.callee().map(|callee| callee.unit().i64(0)) else { return Vec::new() };
+    let mut preludes = match (Known::called_by(call), &call.arguments()[..]) {
+        // A twin cannot follow the library's choice to rehash.
+        (Some(Known::NeedsRehash), &[policy, buckets, elements, ..]) => {
+            vec![(Library::MayRehash, [policy, buckets, elements])]
+        }
+        (Some(known @ (Known::ScanText | Known::ScanFile)), &[input, format, ref fields @ .., _]) => {
+            let begin = if known == Known::ScanText { Library::BeginTextScan } else { Library::BeginFileScan };
+            let fields = fields.iter().map(|&to| (Library::ScanField, [to, zero, zero]));
+            [(begin, [input, format, zero])].into_iter().chain(fields).collect()
+        }
+        _ => Vec::new(),
+    };
+    preludes.retain(|(_, operands)| operands.iter().all(|operand| is_word(operand.ty())));
+    preludes
 }
 
 /// Whether an imitation can take or give a value of this type.

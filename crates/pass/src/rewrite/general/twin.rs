@@ -404,8 +404,8 @@ impl Twin<'_> {
     }
 
     fn call(&mut self, instruction: Value) -> Option<Guess> {
-        if let Some(operands) = library::may_rehash(instruction) {
-            self.imitate(Library::MayRehash, operands);
+        for (function, operands) in library::preludes(instruction) {
+            self.imitate(function, operands);
         }
         let unknown = match self.twins.callee(instruction) {
             Callee::Twin(twin) if !instruction_set::may_call(self.function, twin) => return None,
