@@ -37,8 +37,8 @@
 //!
 //! # Calls into the shared cache
 //!
-//! These need no frame. An access looks its line up in [`Reaches`], and calls unless the line is mapped. `scratch` is on
-//! the stack.
+//! These need no frame. An access looks its line up in [`Reaches`], and calls unless the line is mapped, or its page
+//! has a bit in the array that the global `farside_split_pages` points to. `scratch` is on the stack.
 //!
 //! | Call | What it does |
 //! |---|---|

@@ -4,6 +4,8 @@
 ; right at any time, so nothing here needs a frame, and a stale answer costs only time.
 
 @farside_reaches = external global { i64, ptr }
+; The address of an array with a bit for each far page, which is set if that is mapped although its line is not.
+@farside_split_pages = external global ptr
 ; The addresses of `pthread_mutex_lock`, `pthread_mutex_unlock`, `memcmp` and `memchr`, if those are the C library's own.
 @farside_imitated = external global [4 x ptr]
 
@@ -29,7 +31,7 @@ declare ptr @farside_find(ptr, i32, i64) nounwind nonlazybind
 declare i32 @farside_lock(ptr) nounwind nonlazybind
 declare i32 @farside_unlock(ptr) nounwind nonlazybind
 
-; Whether %address is in a far line that is not mapped: a comparison, and for a far one a load.
+; Whether %address is in a far page that is not mapped: a comparison, for a far one a load, and unless its whole line is mapped another.
 define linkonce_odr hidden i1 @farside.is_away(ptr %address) alwaysinline nounwind {
   %defined = freeze ptr %address
   %a = ptrtoint ptr %defined to i64
@@ -43,7 +45,18 @@ look:
   %table = load ptr, ptr %field, align 8
   %entry = getelementptr i8, ptr %table, i64 %line
   %reach = load atomic i8, ptr %entry monotonic, align 1
-  %away = icmp ne i8 %reach, $Reach.Mapped
+  %whole = icmp eq i8 %reach, $Reach.Mapped
+  br i1 %whole, label %near, label %split
+split:
+  %page = udiv i64 %distance, $PAGE_BYTES
+  %index = lshr i64 %page, 6
+  %bit = and i64 %page, 63
+  %pages = load ptr, ptr @farside_split_pages, align 8
+  %place = getelementptr i64, ptr %pages, i64 %index
+  %word = load atomic i64, ptr %place monotonic, align 8
+  %mask = shl i64 1, %bit
+  %mapped = and i64 %word, %mask
+  %away = icmp eq i64 %mapped, 0
   ret i1 %away
 near:
   ret i1 false

@@ -187,6 +187,12 @@ impl Table {
         word >> (page % 64) & 1 == 1
     }
 
+    /// The address of an array that has a bit for each far page, which says what [`Self::is_in_split_page`] does.
+    pub fn split_pages(&self) -> *const u64 {
+        const { assert!(size_of::<SplitPages>() * 8 == LINE_PAGES) };
+        self.split_pages.as_ptr().cast()
+    }
+
     /// The address of an array that has a [`Reach`] for each far line.
     pub fn reaches(&self) -> *const u8 {
         self.reaches.as_ptr().cast()

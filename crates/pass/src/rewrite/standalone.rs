@@ -8,7 +8,7 @@ use crate::ir::{Block, Builder, Function, Linkage, Predicate, Symbol, Unit, Valu
 use crate::module::Module;
 use farside_abi::UNTIMED_ALLOWANCE;
 
-const VARIABLES: &[&str] = &["farside_imitated", "farside_reaches"];
+const VARIABLES: &[&str] = &["farside_imitated", "farside_reaches", "farside_split_pages"];
 /// Enough zeros to stand in for any of those, or for a thread's pace.
 const VARIABLE_BYTES: u64 = 64;
 

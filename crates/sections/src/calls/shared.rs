@@ -23,8 +23,12 @@ pub static IMITATED: [AtomicUsize; 4] = [const { AtomicUsize::new(0) }; 4];
 #[unsafe(export_name = "farside_reaches")]
 static REACHES: Reaches = Reaches { lines: AtomicUsize::new(0), table: AtomicPtr::new(std::ptr::null_mut()) };
 
+#[unsafe(export_name = "farside_split_pages")]
+static SPLIT_PAGES: AtomicPtr<u64> = AtomicPtr::new(std::ptr::null_mut());
+
 /// Call it before any rewritten code runs.
 pub(crate) fn start(cache: &Cache) {
+    SPLIT_PAGES.store(cache.table.split_pages().cast_mut(), Release);
     REACHES.table.store(cache.table.reaches().cast_mut(), Release);
     REACHES.lines.store((1 << FAR_BITS) / LINE_BYTES, Release);
 }
@@ -47,7 +51,7 @@ fn cache_for(address: usize) -> Option<&'static Cache> {
     cache().filter(|cache| !cache.table.is_in_split_page(address))
 }
 
-/// Compiled code calls for any line that is not mapped whole. So a loop on page faults asks this at most accesses, before the
+/// Compiled code has looked at the page in which its record starts, unless an earlier release has tuned it. This comes before the
 /// predictor, whose misses are dear.
 #[inline(always)]
 fn is_in_split_page(address: usize) -> bool {
