@@ -345,11 +345,20 @@ impl Escape {
             }
         }
 
-        if let Some(way) = Way::ALL.into_iter().find(|&way| self.accounts[way as usize].is_due(self.price)) {
+        if let Some(way) = self.due_way() {
             self.price *= 2.0;
             self.has_left_plan |= present == Way::Planned;
             self.move_to(way);
         }
+    }
+
+    /// The way to move to, if any is owed the price.
+    fn due_way(&self) -> Option<Way> {
+        let due = Way::ALL.into_iter().find(|&way| self.accounts[way as usize].is_due(self.price))?;
+        // A plan that crawls also looks ahead in vain, which counts in full. But page faults would crawl too.
+        let general = &self.accounts[Way::General as usize];
+        let crawls = general.is_offered && general.debt >= self.price / f64::from(REPORTS_PER_MOVE);
+        Some(if self.way == Way::Planned && crawls { Way::General } else { due })
     }
 
     /// What a way without lone round trips would save. It is negative unless the nest crawls.
@@ -561,6 +570,19 @@ mod tests {
     #[test]
     fn a_plan_is_kept_if_its_labour_is_less_than_its_own_work_or_than_the_faults_that_it_spares() {
         assert_eq!([way_after_labour(2, 2, 0), way_after_labour(5, 4, 100)], [Way::Planned; 2]);
+    }
+
+    #[test]
+    fn a_plan_that_crawls_and_looks_ahead_in_vain_turns_to_its_general_version_first() {
+        let mut escape = Escape::new(&Way::ALL);
+        let [running, waited] = [800, 200].map(Duration::from_micros);
+        let crawl = Report { running, looking_ahead: running, waited, waits: 4, spared_faults: 4, ..Report::default() };
+        for number in 1..1000 {
+            if escape.way() == Way::Planned {
+                escape.report(&Report { now: number * (running + waited), iterations: 4, all_iterations: 4, ..crawl });
+            }
+        }
+        assert_eq!(escape.way(), Way::General);
     }
 
     #[test]
