@@ -200,6 +200,8 @@ pub struct Escape {
     filling_faults: u32,
     /// Its plan does more than fetch ahead of sweeps, and so adds more to its own work.
     pages_tables: bool,
+    /// Its slice ranks lists on page faults too, so those would not save it that time.
+    ranks_lists: bool,
 }
 
 impl Escape {
@@ -217,6 +219,7 @@ impl Escape {
             reported_at: Duration::ZERO,
             filling_faults: 0,
             pages_tables: false,
+            ranks_lists: false,
         }
     }
 
@@ -224,6 +227,11 @@ impl Escape {
     pub fn page_tables_first(&mut self, local_bytes: usize) {
         (self.way, self.pages_tables) = (Way::Paged, true);
         self.filling_faults = u32::try_from(local_bytes / (FIRST_RUN_PAGES * PAGE_BYTES)).unwrap_or(u32::MAX);
+    }
+
+    /// Says that the nest's slice ranks long lists, in whichever way it runs.
+    pub fn rank_lists(&mut self) {
+        self.ranks_lists = true;
     }
 
     /// Begins from what each way has cost in earlier runs: in the cheapest, or in page faults or the plan if one is untried and the
@@ -315,7 +323,7 @@ impl Escape {
         }
 
         let (present, crawl, idleness) = (self.way, Self::crawl_seconds(report), self.idle_seconds(report));
-        let paging = self.paging_seconds(report);
+        let (paging, labour) = (self.paging_seconds(report), self.labour_seconds(report));
         for way in Way::ALL.into_iter().filter(|&way| way != present) {
             let account = &mut self.accounts[way as usize];
             let saving = match account.stay.cost() {
@@ -334,7 +342,6 @@ impl Escape {
             // A buffer's work comes in lumps, so it counts in full, or the reports between two lumps would outweigh it. That of the
             // nests which this one calls counts too, as do the faults that they are spared.
             if way == Way::Paged {
-                let labour = Self::labour_seconds(report);
                 counted = counted.max(share * if account.stay.cost().is_some() { labour.min(saving) } else { labour });
             }
             account.debt += counted;
@@ -380,9 +387,9 @@ impl Escape {
 
     /// What page faults would save. It is negative unless buffers are used against their grain, or look-ahead is in vain.
     /// The nest's own work is the margin, as look-ahead also prefetches for the processor.
-    fn labour_seconds(report: &Report) -> f64 {
+    fn labour_seconds(&self, report: &Report) -> f64 {
         let round_trips = report.waited.min(QUICK_ROUND_TRIP * report.waits.saturating_sub(report.faults));
-        let labour = report.in_runtime + report.looking_ahead;
+        let labour = report.in_runtime + if self.ranks_lists { Duration::ZERO } else { report.looking_ahead };
         let own_seconds = report.running.as_secs_f64() - labour.as_secs_f64();
         (labour + round_trips).as_secs_f64() - own_seconds - (ROUND_TRIP * report.spared_faults).as_secs_f64()
     }
@@ -537,7 +544,11 @@ mod tests {
 
     /// The way of a nest with very short iterations after a second. Its tenth reports hold all the samples and spared faults.
     fn way_after_labour(in_runtime_ms: u64, looking_ahead_ms: u64, spared_faults: u32) -> Way {
-        let (mut escape, running) = (Escape::new(&Way::ALL), Duration::from_millis(1));
+        way_after_labour_of(Escape::new(&Way::ALL), [in_runtime_ms, looking_ahead_ms], spared_faults)
+    }
+
+    fn way_after_labour_of(mut escape: Escape, [in_runtime_ms, looking_ahead_ms]: [u64; 2], spared_faults: u32) -> Way {
+        let running = Duration::from_millis(1);
         let mut carried = CarriedSamples::default();
         for number in 1..1000 {
             let mut report = Report {
@@ -570,6 +581,13 @@ mod tests {
     #[test]
     fn a_plan_is_kept_if_its_labour_is_less_than_its_own_work_or_than_the_faults_that_it_spares() {
         assert_eq!([way_after_labour(2, 2, 0), way_after_labour(5, 4, 100)], [Way::Planned; 2]);
+    }
+
+    #[test]
+    fn a_plan_is_not_left_for_the_time_that_it_takes_to_rank_lists() {
+        let mut escape = Escape::new(&Way::ALL);
+        escape.rank_lists();
+        assert_eq!(way_after_labour_of(escape, [0, 9], 10), Way::Planned);
     }
 
     #[test]

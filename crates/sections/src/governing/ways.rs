@@ -39,6 +39,10 @@ impl Governed {
             Switching::WithGeneral | Switching::FromOriginal => &Way::ALL,
             Switching::OnlyToGeneral => &[Way::Paged, Way::General],
         });
+        let ranks_lists = sections.iter().any(|section| section.kind == Kind::ListRanking);
+        if ranks_lists {
+            escape.rank_lists();
+        }
         // See journal/page-faults-first.md.
         let local_bytes = Job::current().map_or(0, |job| job.cache.budget_bytes());
         match switching {
@@ -59,8 +63,7 @@ impl Governed {
             budget: Mutex::new(BudgetWatch::new(local_bytes)),
             has_plan,
             relies_on_plan,
-            keeps_frame: sections.iter().any(|section| section.kind == Kind::ListRanking)
-                || switching == Switching::OnEntry && relies_on_plan,
+            keeps_frame: ranks_lists || switching == Switching::OnEntry && relies_on_plan,
         }
     }
 
