@@ -37,7 +37,40 @@ A loop that jumps about has only its first 64 faults in each millisecond simulat
 
 ## Measured
 
-In single runs on a crowded machine, `audience-reach` took 14.3 s for 34.4, and `seller-trust` 5.0 s for 10.0.
+On four cores of a crowded machine, where like runs differ by a third: 1 GiB, 8% local, two threads, and four lenders on two cores. Every run that ended printed the same result as the others.
+
+## What failed
+
+The first version, "Leave a plan that costs more than the page faults that it spares", was right about those two. A trace of the moves in thirteen other programs showed two faults.
+
+| Fault | Mend |
+|---|---|
+| A plan that crawls also looks ahead in vain, and that counted in full. So `care_pathways` and `roaming_settlement` tried page faults before their general versions. The second took 25 s in one run, beside 17 s at 713d97fa | A plan that owes its general version a quarter of the price goes there first. `roaming_settlement` then took 14.7 s beside 15.1 |
+| A list's index is made in the order of addresses, so it seemed to spare no fault. `url_counts` tried page faults three times, at 9 to 230 µs an iteration, and lost over a second of 17 | A nest that ranks lists does so on page faults too, so its look-ahead does not count |
+
+A loop whose table grows now often leaves for page faults while the table is small, and comes back when it is not. `card_totals` took 24.9 s so, beside 25.5.
+
+## A look at the page, inline
+
+On page faults `audience-reach` still took twice the processor time of its untuned build. Its accesses are marked for sectors in every version, and compiled code called the runtime for any line that was not mapped whole.
+The runtime then found the page mapped. Those calls had 12% of the samples. [The fast path](../crates/fast-paths/src/shared.ll) now reads the page's bit itself, from an array that the cache had already.
+
+| `audience-reach`, alternately | Seconds | User seconds |
+|---|---|---|
+| Untuned | 9.9, 9.0, 8.2 | 8.6, 8.6, 7.7 |
+| Tuned, with calls | 11.2, 11.0, 11.2 | 13.9, 14.2, 13.5 |
+| **With the bit** | 10.6, 9.5, and 12.3 under `perf` | 12.4, 11.6, 13.9 |
+
+Switching all checks off while no thread wants sectors would do the same for a nest on page faults, with no new code in programs. It was not built: it would not serve a planned nest, and each nest that begins would have to switch them on in time.
+
+## What is left
+
+- **`audience-reach` is still a tenth to a third slower than untuned.** Its `index` takes 3.4 to 4.9 s for 1.8. It sorts vectors that a growth log has written, by code with a check at each access: with no far memory at all, that phase takes twice as long as the stock build's.
+  The governor takes checks and hits of sectors for the program's own work. The cure is a copy without checks of each function that shares, for callers on page faults.
+- **A loop still cannot leave its general version inside a recursion.** Nothing reports from there.
+- **`meter-billing` and `care_pathways` are over ten times slower than all-local.** At 640 and 768 MiB, two thirds of their threads' time is in twins and their rounds, and no function has 8% of the samples. Their windows are bounded by memory: a round of `meter-billing` serves 80 rows.
+  Its `bill` also takes a fault for each meter, since `qsort` must be given the program's own addresses, and nothing fetches pages ahead for a library's call.
+- A write buffer still misses at each store if a record's fields are filled out of order. Such a loop now leaves after a quarter of a second.
 
 ## What it costs
 
