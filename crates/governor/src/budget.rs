@@ -39,19 +39,19 @@ struct Terms {
     /// The most that all pinned objects may take: of the budget, and of what buffers have left of it. The rest is for
     /// mapped lines and buffers, which are squeezed only for a loop that has much to gain.
     budget_percent: usize,
-    unborrowed_sixths: usize,
+    unborrowed_twelfths: usize,
 }
 
 impl Fallback {
     /// See journal/sections-residents.md for the shares, and journal/cache-slivers.md for the costs.
     fn terms(self) -> Terms {
-        let (cost, budget_percent, unborrowed_sixths) = match self {
-            Self::Sweeps => (0.0, 70, 5),
-            Self::Buffers => (1.0, 55, 4),
-            Self::SharedCache => (4.0, 86, 6),
-            Self::RoundTrips => (1000.0, 86, 6),
+        let (cost, budget_percent, unborrowed_twelfths) = match self {
+            Self::Sweeps => (0.0, 80, 11),
+            Self::Buffers => (1.0, 55, 8),
+            Self::SharedCache => (4.0, 86, 12),
+            Self::RoundTrips => (1000.0, 86, 12),
         };
-        Terms { cost, budget_percent, unborrowed_sixths }
+        Terms { cost, budget_percent, unborrowed_twelfths }
     }
 }
 
@@ -114,7 +114,7 @@ impl Budget {
         fetch_time: impl Fn(usize) -> Duration,
     ) -> Option<Vec<usize>> {
         // Buffers come and go, and an object that only just fitted beside them would be fetched again and again.
-        let beside_buffers = self.unborrowed_bytes() / 6 * bid.fallback.terms().unborrowed_sixths;
+        let beside_buffers = self.unborrowed_bytes() / 12 * bid.fallback.terms().unborrowed_twelfths;
         let spare_bytes = Self::most_pinned_bytes(self.bytes, bid.fallback).min(beside_buffers).checked_sub(bytes)?;
         let is_idle = |one: &Pinned| one.idle > fetch_time(one.bytes + bytes).mul_f32(MARGIN);
         let worth = |one: &Pinned| if is_idle(one) { 0.0 } else { one.bid.worth() };
@@ -247,6 +247,15 @@ mod tests {
         let admit = |rival| BUDGET.admit(&[swept], (100, rival), |_| Duration::ZERO);
         assert_eq!(admit(sweeps), Some(vec![]));
         assert_eq!(admit(bid(0.001, Fallback::Buffers)), Some(vec![0]));
+    }
+
+    #[test]
+    fn a_swept_object_may_fill_three_quarters_of_the_budget_beside_its_buffers() {
+        let gathered = Pinned { bytes: 250, bid: bid(40.0, Fallback::Buffers), idle: Duration::ZERO };
+        let sweeps = Bid::for_sweeps(500, 1500).unwrap();
+        let admit =
+            |buffer_bytes| Budget { buffer_bytes, ..BUDGET }.admit(&[gathered], (500, sweeps), |_| Duration::ZERO);
+        assert_eq!([110, 200].map(admit), [Some(vec![]), None]);
     }
 
     #[test]
