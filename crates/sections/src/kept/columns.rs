@@ -1,14 +1,15 @@
 //! What streams sweep again, kept packed, a field at a time.
 //!
 //! Say that five loops each read `day` and some other fields of a table. The second time that a line's `day` is fetched, it is kept.
-//! From then on streams unpack it, and ask the lenders only for their other fields. Room goes to whatever comes back first, and
-//! nothing displaces it: of a sweep that is too long to keep, any part saves as much as any other.
+//! From then on streams unpack it, and ask the lenders only for their other fields. Room goes to whatever comes back first: of a
+//! sweep that is too long to keep, any part saves as much as any other. Only what packs [tightly](Packing) displaces what does not.
 //!
 //! A loop that updates `balance` moves each line's version, and would so end `day` too. So its drains are [declared](Sparing), and
 //! the line's kept version follows them. It equals the real one only if nothing else has moved that.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{Buffer, Cache};
@@ -96,10 +97,40 @@ impl Piece {
     }
 }
 
+/// How much fetching a byte of room saves. Each kind has segments of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Packing {
+    /// To half or less, as a graph's offsets do.
+    Tight,
+    Loose,
+}
+
+impl Packing {
+    /// It goes by the first page. Most of a long sweep finds no room, and is not worth measuring.
+    fn of(data: &[u8]) -> Self {
+        let sample = &data[..data.len().min(PAGE_BYTES)];
+        if 2 * packing::packed_bytes(sample) <= sample.len() { Self::Tight } else { Self::Loose }
+    }
+}
+
 /// A line's worth of memory, which pieces fill from its start. It goes back with the last of them.
 struct Segment {
+    packing: Packing,
     number: usize,
     memory: Buffer,
+}
+
+impl Segment {
+    /// The highest leave first.
+    fn rank(&self) -> (Packing, usize) {
+        (self.packing, self.number)
+    }
+}
+
+impl Drop for Segment {
+    fn drop(&mut self) {
+        super::columns().segment_counts[self.packing as usize].fetch_sub(1, Relaxed);
+    }
 }
 
 struct Column {
@@ -153,7 +184,11 @@ pub(crate) struct Columns {
     stake: Stake,
     /// By the line's number.
     lines: [Mutex<FxHashMap<usize, Line>>; SHARDS],
-    open: Mutex<Open>,
+    /// Both by [`Packing`].
+    open: [Mutex<Open>; 2],
+    segment_counts: [AtomicUsize; 2],
+    /// A tight piece has found no room since the columns were last tended.
+    is_room_wanted: AtomicBool,
 }
 
 /// The segment that is being filled.
@@ -170,7 +205,9 @@ impl Columns {
             cache,
             stake: Stake::new(cache),
             lines: std::array::from_fn(|_| Mutex::default()),
-            open: Mutex::default(),
+            open: Default::default(),
+            segment_counts: Default::default(),
+            is_room_wanted: AtomicBool::new(false),
         }
     }
 
@@ -228,10 +265,15 @@ impl Columns {
     }
 
     fn pack(&self, first: usize, data: &[u8]) -> Option<Piece> {
-        let room = &self.stake.room;
-        // Before the data is measured. Most of a long sweep finds no room.
-        (room.used_bytes() + LINE_BYTES <= room.granted_bytes()).then_some(())?;
-        let (segment, blocks) = self.allot(packing::packed_bytes(data))?;
+        let (room, packing) = (&self.stake.room, Packing::of(data));
+        let most_bytes = if packing == Packing::Tight { room.granted_bytes() } else { self.settled_bytes() };
+        if room.used_bytes() + LINE_BYTES > most_bytes {
+            if packing == Packing::Tight {
+                self.is_room_wanted.store(true, Relaxed);
+            }
+            return None;
+        }
+        let (segment, blocks) = self.allot(packing, packing::packed_bytes(data))?;
         // SAFETY: these bytes of the segment are allotted to nobody else.
         let (mut rest, mut block) = (unsafe { &mut *span::<u8>(blocks.start, blocks.len()) }, [0; MAX_BLOCK_BYTES]);
         for page in data.chunks(PAGE_BYTES) {
@@ -241,16 +283,22 @@ impl Columns {
         Some(Piece { first, blocks, segment })
     }
 
-    fn allot(&self, bytes: usize) -> Option<(Arc<Segment>, Range<usize>)> {
+    /// The grant less some slack, as it moves a little all the time. Loose pieces leave that free, so that tight ones find room at once.
+    fn settled_bytes(&self) -> usize {
+        self.stake.room.granted_bytes() / 16 * 15
+    }
+
+    fn allot(&self, packing: Packing, bytes: usize) -> Option<(Arc<Segment>, Range<usize>)> {
         assert!(bytes <= LINE_BYTES, "a chunk is far smaller than a line");
         let is_full = |open: &Open| open.segment.is_none() || open.used_bytes + bytes > LINE_BYTES;
-        let mut open = self.open.lock();
+        let mut open = self.open[packing as usize].lock();
         if is_full(&open) {
             // Borrowing may wait for lines to be written back.
             let memory =
                 MutexGuard::unlocked(&mut open, || self.cache.buffers.borrow_in(&self.stake.room, LINE_BYTES))?;
             if is_full(&open) {
-                let segment = Some(Arc::new(Segment { number: open.next_number, memory }));
+                self.segment_counts[packing as usize].fetch_add(1, Relaxed);
+                let segment = Some(Arc::new(Segment { packing, number: open.next_number, memory }));
                 *open = Open { segment, used_bytes: 0, next_number: open.next_number + 1 };
             }
         }
@@ -268,7 +316,8 @@ impl Columns {
         Sparing { address, drains: 0 }
     }
 
-    /// Renews the grant, drops what has changed, and then the youngest segments beyond the grant. False if nothing is left to tend.
+    /// Renews the grant, drops what has changed, and then the segments beyond the grant: the loose ones, and the youngest. False
+    /// if nothing is left to tend.
     pub(super) fn tend(&self) -> bool {
         let (is_wanted, room) = (self.stake.renew(self.cache.budget_bytes()), &self.stake.room);
         // One shard in each period, or a large job would spend its time here.
@@ -276,20 +325,30 @@ impl Columns {
             line.forget_if_changed(self.cache.table.version(number * LINE_BYTES));
             line.sparings > 0 || !line.columns.is_empty()
         });
+        let [tight_segments, loose_segments] = self.segment_counts.each_ref().map(|count| count.load(Relaxed));
+        let is_room_wanted = self.is_room_wanted.swap(false, Relaxed);
         if room.used_bytes() > room.granted_bytes() {
-            self.open.lock().segment = None;
-            let mut numbers = std::collections::BTreeSet::new();
-            self.for_each_column(|column| numbers.extend(column.pieces.iter().map(|(_, piece)| piece.segment.number)));
-            // With some slack, as the grant moves a little all the time.
-            let end = numbers.into_iter().nth(room.granted_bytes() / 16 * 15 / LINE_BYTES).unwrap_or(usize::MAX);
-            self.for_each_column(|column| {
-                let leaving = column.pieces.iter().filter(|(_, piece)| piece.segment.number >= end);
-                Vec::from_iter(leaving.map(|(part, _)| part.clone()))
-                    .into_iter()
-                    .for_each(|part| column.pieces.remove(part));
-            });
+            self.open.iter().for_each(|open| open.lock().segment = None);
+            self.keep_first_segments(self.settled_bytes() / LINE_BYTES);
+        } else if is_room_wanted && loose_segments > 0 {
+            self.open[Packing::Loose as usize].lock().segment = None;
+            // One more goes, in case the slack is less than a segment.
+            self.keep_first_segments((self.settled_bytes() / LINE_BYTES).saturating_sub(1).max(tight_segments));
         }
         is_wanted || room.used_bytes() > 0
+    }
+
+    /// Drops all segments but the `count` of the lowest rank.
+    fn keep_first_segments(&self, count: usize) {
+        let mut ranks = std::collections::BTreeSet::new();
+        self.for_each_column(|column| ranks.extend(column.pieces.iter().map(|(_, piece)| piece.segment.rank())));
+        let Some(end) = ranks.into_iter().nth(count) else { return };
+        self.for_each_column(|column| {
+            let leaving = column.pieces.iter().filter(|(_, piece)| piece.segment.rank() >= end);
+            for part in Vec::from_iter(leaving.map(|(part, _)| part.clone())) {
+                column.pieces.remove(part);
+            }
+        });
     }
 
     fn for_each_column(&self, mut visit: impl FnMut(&mut Column)) {
