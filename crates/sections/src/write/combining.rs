@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use farside_abi::{CombiningState, Kind, LINE_BYTES, MAX_WIDTH, Section};
-use farside_cache::{Holders, Home, LANE_WRITE_BYTES, Object, Op, SignalMask, Slab, socket_share};
+use farside_cache::{Holders, Home, LANE_WRITE_BYTES, Object, Op, SignalMask, Slab};
 use farside_governor::budget::Use;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -47,10 +47,8 @@ const PARTING_ENTRIES: usize = 1 << 14;
 const MAX_EXTENTS: usize = 64;
 /// To send an extent costs about as much as to log so many stores (journal/why-loops-forfeit-the-plan.md).
 const STORES_PER_EXTENT: usize = 16;
-/// Each send wakes two lenders, whose caches are cold if there are many. So blocks are sent in groups of as much as a socket's buffer
-/// takes at once, within these bounds. See journal/sweeps-in-the-night.md.
-const MIN_SEND_BYTES: usize = 1 << SHIFTS[0];
-const MAX_SEND_BYTES: usize = LINE_BYTES / 2;
+/// Blocks are sent in groups of about the size of the largest.
+const SEND_BYTES: usize = 1 << SHIFTS[0];
 
 struct Block {
     buffer: usize,
@@ -256,9 +254,7 @@ impl CombiningBuffer {
 
     fn limits(&self) -> Limits {
         let most_blocks = (self.most_bytes() / 4) >> self.shift();
-        let socket_bytes = socket_share(self.job.cache.budget_bytes()).send_buffer_bytes();
-        let send_bytes = 1_usize << socket_bytes.clamp(MIN_SEND_BYTES, MAX_SEND_BYTES).ilog2();
-        let send_blocks = (send_bytes >> self.shift()).min(most_blocks / 2).max(1);
+        let send_blocks = (SEND_BYTES >> self.shift()).min(most_blocks / 2).max(1);
         Limits { send_blocks, patient_blocks: LINE_BYTES >> self.shift(), most_blocks }
     }
 
