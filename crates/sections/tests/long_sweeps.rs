@@ -9,7 +9,7 @@ mod compiled;
 mod support;
 
 use compiled::{Loop, simple_loop};
-use farside_abi::{Access, Effect, Kind, LINE_BYTES, NO_RUNAHEAD, PAGE_BYTES, Section};
+use farside_abi::{Effect, Kind, LINE_BYTES, NO_RUNAHEAD, PAGE_BYTES, Section};
 use support::Far;
 
 const BUDGET_BYTES: usize = 384 << 20;
@@ -42,23 +42,6 @@ fn a_long_sweep_gets_a_deep_ring_and_reads_what_was_written() {
         }
         sweeping.leave();
         farside_sections::stats().iter().any(|it| it.kind == "stream" && it.line_bytes == 1 << 20)
-    };
-    assert!((0..MAX_SWEEPS).any(has_deep_ring));
-
-    // Half of each row, backwards. An odd number of words apart, the written ones are in that half every other time.
-    let simple = simple_loop(Kind::Fields, Effect::Load, 0.0);
-    let first_words = addresses().filter(|address| address % 16 == 0);
-    let mut scanning = Loop::new(
-        vec![Section { stride: -16, ..simple.sections[0] }],
-        vec![Access { column_width: 8, ..simple.accesses[0] }],
-    );
-    let has_deep_ring = |_| unsafe {
-        scanning.enter();
-        for address in first_words.clone().rev() {
-            assert_eq!(scanning.pointer(0, address).cast::<usize>().read(), address);
-        }
-        scanning.leave();
-        farside_sections::stats().iter().any(|it| it.kind == "fields" && it.line_bytes == 1 << 20)
     };
     assert!((0..MAX_SWEEPS).any(has_deep_ring));
 }

@@ -208,30 +208,19 @@ impl Stream {
             if self.free_buffers.is_empty() || !self.extend(Class::Prefetch, None) {
                 return;
             }
-            is_in_batch = is_deep && !self.is_between_batches();
+            is_in_batch = is_deep && !(self.frontier + usize::from(self.backwards)).is_multiple_of(BATCH_BYTES);
             if is_deep && !is_in_batch && self.free_buffers.len() < batch_chunks {
                 return;
             }
         }
     }
 
-    /// Whether the next chunk would begin a batch of a deep ring. Selected fields come a line at a time.
-    fn is_between_batches(&self) -> bool {
-        let batch_span = if self.shape.is_whole() { BATCH_BYTES } else { LINE_BYTES };
-        let last_row =
-            if self.backwards { self.frontier + self.shape.stride } else { self.frontier - self.shape.stride };
-        last_row / batch_span != self.frontier / batch_span
-    }
-
-    /// A slice would wait longer for its first rows, and the gathers behind it for the link. Narrow fields gain nothing, as the next
-    /// line is another lender's.
+    /// A slice would wait longer for its first rows, and the gathers behind it for the link.
     fn suits_deep_ring(&self) -> bool {
-        let row_bytes = self.shape.row_bytes;
-        !self.shape.writes()
-            && LINE_BYTES / self.shape.stride * row_bytes > 2 * LARGEST_CHUNK_BYTES
+        self.shape.is_whole()
             && self.slice_rows == 0
-            && self.run.reached_rows() >= DEEP_RING_BYTES / row_bytes
-            && self.lead_time.rows() >= BATCH_BYTES / row_bytes
+            && self.run.reached_rows() >= DEEP_RING_BYTES
+            && self.lead_time.rows() >= BATCH_BYTES
             && self.job.most_bytes(Use::StreamBuffer) >= DEEP_RING_BYTES
     }
 
