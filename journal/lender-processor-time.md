@@ -32,7 +32,7 @@ Lenders' processor seconds, and the clock's where it says so.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
-| **No yield while a reply waits for its injected latency** | `rollup`'s context switches, thousands | 104 | 56 |
+| **No yield while a reply waits for its injected latency** | `rollup`'s context switches, thousands | 98 | 56 |
 | | Its update, three alternating runs | 2.40, 2.48, 2.53 | 2.04, 2.10, 2.51 |
 | | The same by the clock | 1.42, 1.45, 1.46 | 1.19, 1.22, 1.45 |
 | | Its generating, in those runs | 2.68, 2.76, 3.49 | 2.61, **3.32**, 3.52 |
