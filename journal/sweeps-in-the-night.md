@@ -43,6 +43,8 @@ A bucket at 2 GiB is half a line, so there this changes nothing. The stores to t
 On the quiet machine the night's build then took 8.87, 8.81 and 9.38 s against 10.37, 10.39 and 9.72, and the job 22.3, 22.1 and 22.5 against 24.0, 24.0 and 23.3. **That is not this change alone:** the later build also had the larger sends below,
 and lenders that receive writes without moving them. The earlier one had built in 9.1 to 9.7 s shortly before. The tile waits for 18 thread-seconds, its own socket work included, where the faults took 21 to 24.
 
+With 16 threads at 2 GiB, and in the later run a lender killed, the job read 11.8 GB before and 11.7 after, and wrote 9.3 and 8.3.
+
 **The pin.** The shares and the ranks took 201.3 MB at 4 GiB, and the limit was 201.6 or a little less, as the sockets' and the cipher's memory varied. That was why TLS sometimes wrote 18.3 GB for 15.7. The night has room to spare, so this gains it nothing.
 The cliff has only moved. A pin of a part of an object would remove it, but room is divided in proportion to the stakes, by which the ranks would get a quarter of it.
 
@@ -76,7 +78,7 @@ The wrong guess was that 120 lenders on two cores behave as they do on sixteen, 
 | `supplier-exposure` | 6.09, 6.11 | 2.27, 2.28 | 101, 101 |
 | `mule_rank`, twice | 12.8, 13.5; 13.1, 13.3 | 5.1, 5.8; 6.0, 5.6 | 211, 211; 185, 184 |
 
-`mule_rank` varies in its build, which uses the shared cache: that took 16 and 17 s before, and 22 and 23 after, once for the same processor time. We found no cause in these changes.
+`mule_rank` varies in its build, which uses the shared cache: that took 16 and 17 s before, and 22 and 23 after, once for the same processor time. In two more pairs, side by side on busier cores, the whole job took 65 and 67 s before, and 57 and 56 after.
 `referral_network` did not end within the 40 s that we gave it, with either runtime.
 
 ## What failed
