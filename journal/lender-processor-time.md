@@ -48,6 +48,7 @@ Lenders' processor seconds, and the clock's where it says so.
 | | Its update, three alternating runs | 2.39, 2.81, 3.09 | 2.40, 2.48, 2.53 |
 
 - The first is a cost of the emulation, which a real cluster never paid. Each reply is still held for the whole latency.
+  On a crowded core a lender [used to sleep](bugs/injected-latency-crawls-on-crowded-cores.md) instead. It now spins there too, for at most twice the latency or 60 µs a reply.
 - Neighbouring fields are read as one, and a width that had no loop of its own cost a call of `memcpy` for each row.
 - A packed write of 256 KiB is about 130 KiB long. It outgrew the first buffer of 64 KiB, or the end of the second, and was moved.
 

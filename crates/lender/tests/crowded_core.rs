@@ -21,7 +21,7 @@ extern "C" fn sched_yield() -> libc::c_int {
 }
 
 #[test]
-fn it_sleeps_through_an_injected_latency() {
+fn a_lender_does_not_yield_for_each_reply_of_an_injected_latency() {
     const REQUESTS: u32 = 400;
     let lender = start(Config { latency: Duration::from_micros(59), ..config() });
     let mut client = Client::data(&lender, JOB);

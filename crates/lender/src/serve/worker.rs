@@ -35,7 +35,7 @@ use crate::state::State;
 use crate::{KEEPALIVE_IDLE, KEEPALIVE_INTERVAL};
 
 /// Waits shorter than this are spun, as a sleep would overshoot them by much. Not so on a link too slow to poll for, or on
-/// a crowded core, where each yield forfeits a time slice.
+/// a crowded core, where each yield forfeits a time slice. One reply's injected latency is spun there too, without a yield.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(60);
 /// A reply that has not left the machine after this long is waiting for a full link, and not for the card's next interrupt.
 const LEAVING_TIME: Duration = Duration::from_micros(500);
