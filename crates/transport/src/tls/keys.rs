@@ -9,6 +9,7 @@ use rustls::server::ServerConnectionData;
 use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
 
 use super::record::{self, ALERT, BadRecord, DATA, HANDSHAKE, HEADER_BYTES, OVERHEAD_BYTES, TAG_BYTES};
+use super::registers::leaving_no_key;
 use super::stack::on_own_stack;
 
 /// A key is renewed before the first batch after this many records. That is under half of AES-GCM's limit (section 5.5).
@@ -141,8 +142,8 @@ impl Key {
         out[..HEADER_BYTES].copy_from_slice(&header);
         let (body, rest) = out[HEADER_BYTES..].split_at_mut(text_bytes + 1);
         body[text_bytes] = kind;
-        let tag = self.cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body).expect("a record is short");
-        rest[..TAG_BYTES].copy_from_slice(tag.as_ref());
+        let tag = leaving_no_key(|| self.cipher.seal_in_place_separate_tag(nonce, Aad::from(header), body));
+        rest[..TAG_BYTES].copy_from_slice(tag.expect("a record is short").as_ref());
         text_bytes + OVERHEAD_BYTES
     }
 
@@ -152,6 +153,39 @@ impl Key {
         if header[0] != DATA {
             return Err(BadRecord::NotAuthentic);
         }
-        Ok(self.cipher.open_in_place(nonce, Aad::from(header), body).map_err(|_| BadRecord::NotAuthentic)?)
+        let text = leaving_no_key(|| self.cipher.open_in_place(nonce, Aad::from(header), body));
+        Ok(text.map_err(|_| BadRecord::NotAuthentic)?)
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use super::*;
+
+    const KEY: [u8; 16] = *b"sixteen byte key";
+
+    fn is_in_a_register() -> bool {
+        #[repr(align(16))]
+        struct Saved([u8; 512]);
+        let mut saved = const { Saved([0; 512]) };
+        // SAFETY: the area has the size and the alignment that the instruction needs.
+        unsafe { std::arch::asm!("fxsave [{}]", in(reg) &raw mut saved, options(nostack, preserves_flags)) };
+        saved.0.chunks(KEY.len()).any(|register| register == KEY)
+    }
+
+    #[test]
+    fn no_register_keeps_the_key() {
+        let key = || {
+            let cipher = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &KEY).unwrap());
+            Key { cipher, iv: [0; NONCE_LEN], sequence: 0 }
+        };
+        let (mut sealing, mut opening) = (key(), key());
+        for text_bytes in [1, 255, 1000, 4095] {
+            let mut record = vec![0; text_bytes + OVERHEAD_BYTES];
+            sealing.seal_in_place(DATA, text_bytes, &mut record);
+            assert!(!is_in_a_register(), "after sealing {text_bytes} bytes");
+            assert!(opening.open_in_place(&mut record).is_ok());
+            assert!(!is_in_a_register(), "after opening {text_bytes} bytes");
+        }
     }
 }

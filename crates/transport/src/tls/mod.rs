@@ -13,6 +13,7 @@ mod incoming;
 mod keys;
 mod outgoing;
 mod record;
+mod registers;
 mod scratch;
 mod stack;
 #[cfg(test)]

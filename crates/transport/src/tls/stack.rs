@@ -8,6 +8,8 @@ use std::ptr;
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 
+use super::registers::leaving_no_key;
+
 /// Five times what an unoptimised build needs.
 const STACK_BYTES: usize = 256 << 10;
 const GUARD_BYTES: usize = 4 << 10;
@@ -25,7 +27,9 @@ pub(super) fn on_own_stack<T>(work: impl FnOnce() -> T) -> T {
     IS_HANDLING_KEYS.set(true);
     let stack = Stack::new();
     // SAFETY: the stack is aligned, and nobody else's until it is dropped; and no panic unwinds out of it.
-    let outcome = unsafe { psm::on_stack(stack.bottom(), STACK_BYTES, || catch_unwind(AssertUnwindSafe(work))) };
+    let outcome = unsafe {
+        psm::on_stack(stack.bottom(), STACK_BYTES, || leaving_no_key(|| catch_unwind(AssertUnwindSafe(work))))
+    };
     drop(stack);
     IS_HANDLING_KEYS.set(false);
     outcome.unwrap_or_else(|panic| resume_unwind(panic))
