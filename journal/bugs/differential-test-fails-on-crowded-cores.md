@@ -7,6 +7,7 @@
 - **Cause:** both assert speed. Seed 4 makes 65,000 round trips one after another, and on crowded cores each waits for a core in the job and in a lender. Four lenders of one thread serve eight jobs, and compete with all other tests, so one may really be slow or silent.
 - **Fix:** the test's lenders [go before other processes](../../tests/e2e/src/cluster.rs), as they stand for machines of their own. Every warning still fails a program.
   And [the 300 s are divided by the crowding](../../tests/differential/src/patience.rs) as they are spent: while the machine has a core for each runnable thread, the limit is what it was.
+  A second reader found that looser in every run of `make test`, which itself overloads the cores, and without a bound, as a job that spins raises its own limit. The divisor is now at most 4. **It is an eased limit.**
 - **Test:** the two in `patience.rs`.
 - **Cost:** on a crowded machine a hang takes longer to show, and a crawl may pass.
 

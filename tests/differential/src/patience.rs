@@ -1,6 +1,6 @@
 //! Tells a command that hangs from one that waits for its turn on a crowded machine.
 //!
-//! A second counts in full while the machine has a core for each thread that wants one. With ten threads for each core, it counts a tenth.
+//! A second counts in full while the machine has a core for each thread that wants one. With four or more for each core, it counts a quarter.
 
 use std::io;
 use std::process::{Command, Output, Stdio};
@@ -10,6 +10,8 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 
 const PERIOD: Duration = Duration::from_millis(200);
+/// A job that spins adds to the load itself, so there is a bound on what that gains it.
+const MOST_CROWDING: f64 = 4.0;
 
 /// A shell's command for [`output`]. `timeout` has no limit of its own here. At `SIGALRM` it ends all that the line has started.
 pub fn shell(line: &str) -> Command {
@@ -19,12 +21,12 @@ pub fn shell(line: &str) -> Command {
     command
 }
 
-/// How many threads want each of the machine's cores.
+/// How many threads want each of the machine's cores, up to a bound.
 pub fn crowding() -> f64 {
     let read = |path| std::fs::read_to_string(path).unwrap_or_default();
     let load: f64 = read("/proc/loadavg").split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0.0);
     let cores = read("/proc/cpuinfo").lines().filter(|line| line.starts_with("processor")).count();
-    load / cores.max(1) as f64
+    (load / cores.max(1) as f64).min(MOST_CROWDING)
 }
 
 /// Runs a command from [`shell`]. It ends with status 124 once it has used up the `patience`.
