@@ -11,6 +11,7 @@ The work that followed 7f4d0a7 and failed its checks is in the history as f56207
 Mended, wholly or in part:
 
 - [A Go program behind a wrapper script lost its far memory](bugs/go-program-behind-a-wrapper-script-is-local.md)
+- [A PHP script with 400 MiB of strings took 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
 - [A background thread gave the runtime its priority](bugs/low-priority-thread-gives-the-runtime-its-priority.md)
 - [A child that grew after all keys of threads were taken ended the job](bugs/worker-without-a-free-key-ends-the-job.md)
 - [A cluster that was sized by the rule refused its job's reservation](bugs/sized-cluster-refuses-a-reservation.md)
@@ -23,13 +24,17 @@ Mended, wholly or in part:
 - [A forked child's sync fails during a moving repair, if its target has had the slabs before](bugs/childs-sync-fails-at-a-second-repair-to-one-lender.md)
 - [A job could crash a supported kernel](bugs/old-kernels-can-crash-in-a-move.md)
 - [A job ended if its children's snapshot took over two minutes to become local](bugs/slow-rescue-ends-the-job.md)
+- [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
 - [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
 - [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
 - [A job that woke in an outage of etcd was ended, although its data was safe](bugs/woken-job-is-ended-in-an-outage-of-etcd.md)
 - [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
+- [A job's core dump held the keys of its TLS connections](bugs/tls-keys-in-core-dumps.md)
+- [A job's writes waited for ever when all lenders were restarted during a repair](bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair.md)
 - [A late start took a step's closed standard descriptors](bugs/late-start-takes-a-closed-standard-descriptor.md)
 - [A lender in a container lost a `SIGTERM` that came before it had joined](bugs/starting-lender-misses-sigterm.md)
+- [A lender that was resumed from a snapshot was believed](bugs/lender-resumed-from-a-snapshot-is-believed.md)
 - [A linked library's `closefrom` and `daemon` were skipped](bugs/linked-wrappers-of-closefrom-and-daemon-are-skipped.md)
 - [A long sweep never left page faults, and was never recorded there](bugs/long-sweep-never-leaves-page-faults.md)
 - [A program that called `dlopen` was refused, although it did not use `$ORIGIN`](bugs/dlopen-without-origin-is-refused.md)
@@ -48,19 +53,23 @@ Mended, wholly or in part:
 - [A step's mapping with `MAP_32BIT` escaped the budget](bugs/steps-low-mapping-escapes-the-budget.md)
 - [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
 - [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
+- [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
 - [A tuned stable sort gave another order if its comparator read beyond an element](bugs/tuned-stable-sort-differs-with-full-text-fields.md)
 - [A wide read of a job's own `status` crashed it](bugs/wide-read-of-own-status-crashes.md)
 - [After `farside status`, a rerun ran beside a job that was cut off](bugs/status-unlists-a-cut-off-job-so-two-runs-publish.md)
 - [After a reboot, a rerun waited for ever on the very machine](bugs/rerun-waits-for-ever-after-its-machine-has-rebooted.md)
+- [After a restart of all lenders the turns stopped at the second successor](bugs/lenders-turns-stop-after-two-successors.md)
 - [After a restore of etcd, the rerun of a job that had ended waited for an operator](bugs/restored-backup-blocks-the-rerun-of-an-ended-job.md)
 - [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
 - [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
+- [An allocation that waited for the lenders' restart was refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
 - [An eviction storm on full links collapsed](bugs/write-storm-on-full-links-collapses.md)
 - [An orderly restart of all lenders ended every job that allocated](bugs/restart-of-all-lenders-refuses-an-allocation.md)
 - [An outage of 14 s ended a job that was waiting for a second host](bugs/short-outage-ends-a-job-that-waits-for-a-second-host.md)
 - [An upgrade waited for ever for a dead job's copies](bugs/upgrade-waits-for-a-dead-jobs-copies.md)
 - [Another server at a dead agent's port kept the job alive](bugs/server-at-a-dead-agents-port-keeps-the-job-alive.md)
+- [Batches ahead vouched for a wrong guess](bugs/batches-ahead-vouch-for-a-wrong-guess.md)
 - [Calls to hung lenders used up an agent's port](bugs/hung-lender-fills-the-agents-bridges.md)
 - [Chromium crashed in a job](bugs/chromium-crashes-as-a-step.md)
 - [Containers with boot ids of their own passed for machines](bugs/mounted-boot-ids-pass-for-machines.md)
@@ -74,16 +83,21 @@ Mended, wholly or in part:
 - [Near a full cluster, tuned pandas crashed or was refused where the wheel answered](bugs/tuned-pandas-segfaults-near-a-full-cluster.md)
 - [One slow witness made a job stand still](bugs/one-slow-witness-makes-a-job-stand-still.md)
 - [Small steps used up the limit on processes](bugs/small-steps-use-up-the-limit-on-processes.md)
+- [The checker's proxy jammed on crowded cores, and failed three clusters at once](bugs/checkers-proxy-jams.md)
 - [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
+- [The differential test failed on crowded cores, with no wrong answer](bugs/differential-test-fails-on-crowded-cores.md)
 - [The end of a standstill continued a job that had been suspended meanwhile](bugs/standstill-wakes-a-suspended-job.md)
 - [The key exchange was P-384, although SECURITY.md said X25519](bugs/key-exchange-was-not-x25519.md)
+- [The keys of TLS connections stayed in the threads' registers](bugs/tls-keys-stay-in-registers.md)
 - [The last command ignored `FARSIDE_CHILDREN=local`](bugs/last-command-ignores-farside-children-local.md)
 - [The last command of `bash -c` ended the job](bugs/last-command-of-bash-c-ends-the-job.md)
 - [The lenders that `farside rehearse --scale` names refuse the `--reserve` that it names](bugs/forecast-lenders-refuse-its-reservation.md)
 - [The loss of a rack that was said to be survived stopped the job](bugs/rack-said-to-be-survived-stops-the-job.md)
 - [The manifests and guides did not fit etcd and Kubernetes](bugs/manifests-and-guides-mismatch-etcd-and-kubernetes.md)
 - [The program that a forked child became could not load the C library, fork or set its user](bugs/forked-childs-exec-is-refused.md)
+- [The refusal of an unseen handler hung until the agent killed the job](bugs/refusal-of-an-unseen-handler-hangs.md)
 - [Tuned pandas' `unique` returned items of another class](bugs/tuned-unique-returns-another-class.md)
+- [Two loops that take turns free each other's buffers at every turn](bugs/loops-that-take-turns-free-each-others-buffers.md)
 - [Two lost packets lost a living lender, and one failed a pull](bugs/lost-packets-pass-for-failures.md)
 - [Under TLS, a job that had used up its mappings lost its lenders](bugs/tls-handshake-needs-a-mapping.md)
 - [Under TLS, a job that wrote much kept breaking its own connections](bugs/tls-job-breaks-its-own-connections.md)
@@ -94,32 +108,28 @@ Mended, wholly or in part:
 - [With two racks, a healthy cluster refused arrays that it granted without them](bugs/two-racks-refuse-arrays.md)
 - [`--learn-from` multiplied old costs every night](bugs/learnt-costs-multiply-until-a-loop-cannot-escape.md)
 - [`--max-thrashing` ended healthy jobs, and called them many times as slow as they were](bugs/healthy-job-is-ended-for-thrashing.md)
+- [`a_line_moves_by_the_run` failed now and then](bugs/test-of-runs-fails-when-threads-share-habits.md)
 - [`cancel --forget` took the memory of a running job](bugs/forget-takes-a-running-jobs-memory-beside-a-stopped-agent.md)
+- [`farside drain` and `farside resize` gave up when their lender was silent for three seconds](bugs/drain-gives-up-at-one-silence.md)
 - [`farside status` called safe data at risk, and rolling restarts stalled](bugs/status-calls-safe-data-at-risk.md)
 - [`make uninstall` deleted another folder if the prefix had a blank](bugs/uninstall-deletes-beside-its-prefix.md)
 
 Open:
 
-- [A PHP script with 400 MiB of strings takes 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
 - [A container that ends with `unshare` leaves its memory](bugs/container-that-ends-with-unshare-leaves-its-memory.md)
 - [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
-- [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
-- [A job's writes wait for ever when all lenders are restarted during a repair](bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair.md)
-- [A lender that is resumed from a snapshot is believed](bugs/lender-resumed-from-a-snapshot-is-believed.md)
 - [A local step with threads aborts if a timer fires while it changes its user](bugs/change-of-user-aborts-under-a-timer.md)
 - [A plan decides whether a forked worker's sync is refused](bugs/workers-sync-is-refused-because-of-a-plan.md)
 - [A program that names `sbrk`'s memory by 32-bit offsets from its data dies of SIGSEGV](bugs/break-is-not-beside-the-data.md)
 - [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
 - [A suspended job's finding keeps a sound lender out of use for good](bugs/suspended-job-keeps-a-lender-slow-for-good.md)
 - [A tuned group-by sweeps a wide table once for each of its columns](bugs/tuned-group-by-sweeps-once-for-each-column.md)
-- [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
 - [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
 - [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
-- [After a restart of all lenders the turns stop at the second successor, and reserved memory is refused for good](bugs/lenders-turns-stop-after-two-successors.md)
-- [An allocation that waits for the lenders' restart is refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
 - [An allocation waits on and on beside slow lenders that keep pausing](bugs/allocation-waits-on-beside-lenders-that-keep-pausing.md)
 - [As a container's first process, a job that cleans up its children ends with status 75](bugs/ending-its-children-ends-a-job-in-a-container.md)
+- [General code once took 249,020 page faults in the test of a freed tree](bugs/freed-tree-once-ran-on-faults.md)
 - [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
 - [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
 - [The link that `farside rehearse --scale` names leaves out all writes](bugs/forecast-link-ignores-writes.md)

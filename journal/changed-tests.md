@@ -887,3 +887,7 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | The new check of pandas in short memory allows 24 MiB, not 12. **It had failed** for one merge | Eased. That merge is listed as an open bug. No second reader |
 | Four tests of exits stall the runtime in `rename`, not `statx`. **They had failed,** as their hook now found the runtime's stand-in, and stalled nothing | As strict: the assertions are the same |
 | Two unit tests of witnesses count only those that vote, as the list now has spare ones | The demands are the same. No second reader |
+| [The checker's proxy](bugs/checkers-proxy-jams.md) names callers in batches, and has the higher priority. **It had failed** in CI | As strict: no limit, seed, load or rule has changed |
+| [The differential test's](bugs/differential-test-fails-on-crowded-cores.md) 300 s stretch with the machine's load, up to four times, and its lenders have the higher priority. **It had failed** twice | **Eased.** Answers and warnings are judged as before. The bound of four is the second reader's |
+| The simulator's new story of snapshots lets the first lost writes complete before the crash, and skips the check for leftover copies. **It had failed,** with old values in 3 seeds of 300 | **Eased.** Its first form stays as an expected failure, and the race is a known issue |
+| Three tests of TLS's renewals went with their code, for tests of the new records | As strict for two. The third's replacement was not read |

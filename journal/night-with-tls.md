@@ -1,0 +1,89 @@
+# The night with TLS: where the time goes
+
+*The night* is a core job of 16 GiB with 16 threads and 8% local, on 120 lenders that share 16 cores, with TLS, a link of 100 Gbit/s and 20 µs, and the busiest lender killed.
+The machines were quiet virtual ones of 32 Zen 3 processors. Every answer was right. [The same jobs on 163 machines](night-on-163-machines.md) have a table of their own.
+
+## Before
+
+4a27c57d, one run each, by `bench/phases --timeline` with `lenders=120,job-bandwidth=100Gbit/s,tls=,kill=6`. The sixteen threads stand for the machines.
+
+| | `join` | `rollup` | `pagerank` |
+|---|---|---|---|
+| All-local, s | 9.0 | 6.8 | 9.2 |
+| GB read; written once | 40; 17.5 | 29; 18.6 | 87; 31 |
+| The least for the link, s | 3.2 | 2.3 | 6.9 |
+| The least for the job's cores | 6.6 | **3.4** | **12.8** |
+| The least for the lenders' cores | **7.3** | 3.1 | 6.6 |
+| **Took** | **20.4** | **11.4** | **23.2** |
+| Over the limit, which is the largest of those three | 2.8x | 3.3x | 1.8x |
+| A thread's wait, ms: typical; slowest 1% | 0.5; 6.3 | 0.16; 7.3 | 0.16; 6.3 |
+
+**The limit is an estimate.** The link carries the bytes read, before packing. A byte costs the job 0.36 s/GB in [bare sockets](store-cost-of-bulk.md#the-budget-at-full-size) and 0.14 in the cipher, and a lender 0.45 and 0.14; a relayed write passes lenders three times.
+The job also runs the program: 77, 31 and 146 core-seconds, the lesser of all-local's and what the far run spent in it. `join`'s lenders also miss their caches for 2.6 billion records, which takes 62.
+A limit below all-local's time means that the plan moves fewer bytes than the stock loop reads. The typical waits are from a crowded machine, and from a build that reports the median.
+
+Shares are of the sixteen cores of each side, up to the 90%. *Ours* is Farside's code without the cipher, *sockets* is sending and receiving in the kernel, and *waiting* is idle, polling or at a barrier. The rest is mapping and scheduling. Nothing used a disk.
+
+| Phase | All-local | Half, 90%, last | Job: program | Ours | Cipher | Sockets | Waiting | Lenders: ours | Cipher | Sockets | Waiting |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `join` generates | 0.67 | 2.51, 2.51, 2.51 | 33% | 14 | 3 | 11 | 36 | 29% | 10 | 21 | 37 |
+| builds | 0.92 | 2.18, 2.19, 2.19 | 27 | 18 | 3 | 10 | 36 | 23 | 7 | 15 | 52 |
+| probes | 7.29 | 15.48, 15.49, 15.49 | 33 | 32 | 4 | 16 | 12 | 45 | 4 | 14 | 33 |
+| `rollup` generates | 0.55 | 2.76, 2.85, 2.93 | 6 | 19 | 3 | 11 | 59 | 43 | 11 | 23 | 20 |
+| runs its reports | 6.2 | 8.43, 8.44, 8.44 | 14 | 29 | 3 | 11 | 38 | 44 | 4 | 13 | 36 |
+| `pagerank` generates | 0.66 | 1.80, 1.89, 1.90 | 34 | 15 | 4 | 12 | 34 | 36 | 13 | 24 | 24 |
+| builds | 1.67 | 10.07, 10.10, 10.11 | 22 | 26 | 5 | 10 | 31 | 33 | 8 | 20 | 36 |
+| ranks | 6.71 | 10.95, 10.96, 10.97 | 69 | 13 | 3 | 6 | 7 | 15 | 4 | 11 | 68 |
+
+**There is no long tail:** the last thread ends within 3% of the 90%, as it had as much work and waited for the same lenders. A phase of several loops hides their tails, but barriers take at most 6% of any.
+Threads wait for lenders' answers; a seventh of `pagerank`'s build is page faults. So we chose to give both sides less to do.
+
+### The kill, the fan-out and TLS
+
+b145d9d3, one run each.
+
+| Seconds | The night | No kill | No kill, 16 lenders | In the clear |
+|---|---|---|---|---|
+| `join` | 21.1 | 21.7 | 18.2 | 18.0 |
+| `rollup` | 13.6 | 10.2 | 9.4 | 8.8 |
+| `pagerank` | 22.4 | 21.2 | 20.9 | 18.4 |
+
+**`join`'s 3 s are the fan-out, not the kill.** Its probe made 1.6 million sends for 1.4, and took the job 242 core-seconds for 200. In `rollup`'s 13.6 s the updates took 2.5 s longer, probably as the kill fell into one. Five later runs with a kill and the same records took 10.9 to 11.4.
+
+## Wrong guesses
+
+**Both sides idle for a third of each phase that writes, so a bound must be too tight.** None is. These are single runs with the new records, where unchanged runs took 9.8 to 10.6 s for `rollup` and 19.9 to 23.1 for `pagerank`. The switches were never on the main line.
+
+| Seconds | `rollup` | Its generating | `pagerank` | Its build |
+|---|---|---|---|---|
+| Unchanged, three runs | 10.6, 9.8, 9.8 | 2.5, 2.3, 2.3 | 23.1, 22.5, 19.9 | 9.2, 9.2, 8.4 |
+| Stripes of 16 pairs, not 8; two runs | 10.5, 10.3 | 2.5, 2.5 | 20.4, 20.7 | 8.7, 8.9 |
+| Of 28 | 10.6 | 2.5 | 21.9 | 9.2 |
+| Twice the window of writes | 9.9 | 2.2 | 22.9 | 9.4 |
+| Twice that of prefetches, and twice the fields' rings | 10.0 | 2.4 | 21.1 | 8.8 |
+| Those together, with 20 pairs | 10.3 | 2.3 | 21.2 | 9.2 |
+| No balancing | 9.6 | 2.3 | 20.6 | 8.9 |
+| No credits | 9.6 | 2.4 | | |
+| No limit on the link | 9.6 | 2.3 | 22.4 | 9.1 |
+| No packing | 11.1 | 3.1 | 22.0 | 9.5 |
+| No relay | 10.5 | 2.9 | 23.1 | 9.5 |
+
+- **Halving `join`'s sends would gain 2 s,** as each costs 30 µs. It saved 11 core-seconds in the kernel, and [nothing on the clock](sections-stragglers.md).
+- **The ranking varies because its pinned array loses its huge pages.** It had them in all three runs that we looked at, which ranked in 11.1 to 11.6 s. From run to run the job's user time there goes from 133 to 176 core-seconds, and we do not know why. The host's memory is the suspect.
+- **It varies with the slabs that are moved for balance,** which are 0.3 to 4.5 GB. Runs with 0.5 GB ranked in 9.7 s and in 12.6.
+- **A crowded machine can give this table, if the job has the higher priority.** Others still got a third of its cores.
+
+## What each change gains
+
+Alternating runs on the quiet machine, in seconds. Only the first row is of one commit alone. The pages have each change by itself on small, crowded runs, in counts and processor seconds.
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| [Records without rustls's buffers](tls-records.md) | `join` | 22.7, 20.8, 20.5 | **24.5**, 20.0, 19.8 |
+| | `rollup` | 10.9, 11.1, 10.9 | 10.6, 9.8, 9.8 |
+| | `pagerank` | 22.4, 22.0, 20.8 | **23.1**, **22.5**, 19.9 |
+| [Fewer sends for stragglers](sections-stragglers.md), with a gather's reply in fewer sends | `join` | 20.3, 20.2 | 19.5, 20.2 |
+| | `rollup` | 9.9, 9.9 | 10.2, **14.8** |
+| [Tiles in moving ranges](sweeps-in-the-night.md), with [one copy fewer on lenders](lender-processor-time.md) | `pagerank` | 24.0, 24.0, 23.3 | 22.3, 22.1, 22.5 |
+
+That 14.8 and a later 16.6 were slow in every phase. The host reported no stolen time to speak of, and the cause is unknown.
