@@ -161,11 +161,18 @@ impl Permit {
     /// The same for a job that hears etcd only through its pleas, and so goes by which of the `known` lenders have lately answered.
     ///
     /// It never comes down to one or two witnesses, or a partition would leave it those on its own side, which no rerun reaches.
+    /// Nor to one or two racks while it knows of more, or the loss of one would hold up its rerun.
     pub fn follow_answering(&mut self, known: &[Member], own_hosts: &[String], now: Instant) {
         self.answered_at.retain(|_, asked_at| age(Some(*asked_at), now) < ASKING_AGE);
         let answering = Vec::from_iter(known.iter().filter(|it| self.answered_at.contains_key(&it.id)).cloned());
         let chosen = witnesses::choose(&answering, &self.terms.witnesses, own_hosts, &mut self.random);
-        if chosen.len() >= self.terms.witnesses.len().min(witnesses::MIN_WITNESSES) {
+        let best = witnesses::choose(known, &self.terms.witnesses, own_hosts, &mut self.random);
+        let racks = |list: &[Witness]| {
+            let named = known.iter().filter(|member| list.iter().any(|witness| witness.lender == Some(member.id)));
+            BTreeSet::from_iter(named.map(Member::rack)).len()
+        };
+        let least = self.terms.witnesses.len().min(witnesses::MIN_WITNESSES);
+        if chosen.len() >= least && racks(&chosen) >= racks(&best).min(least) {
             self.follow(&answering, own_hosts, now);
         }
     }

@@ -243,6 +243,23 @@ fn missed_restarts_and_then_an_outage_of_etcd(seed: u64) {
     run_without_a_break(&mut world, 30 * SECOND);
 }
 
+/// The job does not reach etcd. Some racks are silent for less than a lease, and then one that has answered is lost with the job.
+fn silent_racks_and_then_the_loss_of_another(seed: u64) {
+    let mut world = World::new(&Vec::from_iter((0..9).map(|host| Some(host % 3))), Rng::with_seed(seed));
+    world.job.is_cut_from_etcd = true;
+    let time = TICK * world.random.u32(..40);
+    world.pass(time);
+    for host in (0..9).filter(|host| host % 3 != 0) {
+        world.hosts[host].cuts.from_job = true;
+    }
+    world.pass(8 * SECOND);
+    world.job.is_alive = false;
+    (0..9).step_by(3).for_each(|host| world.crash(host));
+    world.start_rerun(&world.backup());
+    world.pass(40 * SECOND);
+    assert!(world.rerun.is_some_and(|rerun| rerun.outcome.is_some()), "one rack's loss holds up a dead job's rerun");
+}
+
 fn tell(story: fn(u64), seeds: Range<u64>) {
     for seed in seeds {
         assert!(std::panic::catch_unwind(|| story(seed)).is_ok(), "seed {seed} has failed");
@@ -297,6 +314,11 @@ fn a_job_that_was_cut_off_from_etcd_during_a_rolling_restart_runs_through_its_ou
 }
 
 #[test]
+fn a_job_that_is_cut_off_from_etcd_keeps_its_witnesses_in_several_racks() {
+    tell(silent_racks_and_then_the_loss_of_another, QUICK_SEEDS);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn many_seeds_keep_jobs_and_reruns_apart() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
@@ -311,6 +333,7 @@ fn many_seeds_keep_jobs_and_reruns_apart() {
         a_death_and_lenders_that_never_return,
         an_operators_mistake_and_a_partition,
         missed_restarts_and_then_an_outage_of_etcd,
+        silent_racks_and_then_the_loss_of_another,
     ] {
         tell(story, first..first + number("RERUNS_SEEDS", 100_000));
     }
