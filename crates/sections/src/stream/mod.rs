@@ -41,8 +41,6 @@ const LARGEST_CHUNK_BYTES: usize = 256 << 10;
 /// batch of chunks at a time. See journal/store-cost-of-bulk.md.
 const BATCH_BYTES: usize = LINE_BYTES / 2;
 const DEEP_RING_BYTES: usize = 4 * BATCH_BYTES;
-/// The most further rings for a slice that is far ahead: enough for its deepest pipeline, with two chunks for each batch.
-const MAX_SLICE_RINGS: usize = 3;
 /// A smaller chunk would cost much more to request than to receive.
 const SMALLEST_CHUNK_BYTES: usize = 16 << 10;
 /// A stream starts at a multiple of this before its first byte, for loops that look at their neighbours.
@@ -90,8 +88,6 @@ pub(crate) struct Stream {
     memory: BufferMemory,
     /// The further buffers of a deep ring.
     deep_memory: Option<BufferMemory>,
-    /// Those for a slice that is far ahead.
-    slice_memories: Vec<BufferMemory>,
 }
 
 impl Stream {
@@ -130,7 +126,6 @@ impl Stream {
             has_tried_depth: false,
             memory,
             deep_memory: None,
-            slice_memories: Vec::new(),
         })
     }
 
@@ -232,21 +227,6 @@ impl Stream {
         self.free_buffers.splice(..0, buffers);
         self.deep_memory = Some(memory);
         self.counters.set_unit_bytes(BATCH_BYTES);
-    }
-
-    /// Adds buffers for a slice that has to wait for the chunk at `position`, if it and the loop hold most of the ring. It needs
-    /// about as many chunks in flight as lie between the two.
-    fn lengthen_ring(&mut self, position: usize) {
-        let buffers = self.chunks.len() + self.leaving.len() + self.free_buffers.len();
-        let is_short = 2 * position > buffers + 2 && self.slice_memories.len() < MAX_SLICE_RINGS;
-        let bytes = RING_CHUNKS * self.buffer_bytes;
-        if is_short
-            && BufferMemory::is_at_hand(self.job, bytes)
-            && let Some(memory) = BufferMemory::new(self.job, bytes)
-        {
-            self.free_buffers.splice(..0, (0..RING_CHUNKS).map(|index| memory.address() + index * self.buffer_bytes));
-            self.slice_memories.push(memory);
-        }
     }
 
     fn lead_rows(&self) -> usize {
@@ -427,9 +407,6 @@ impl Buffer for Stream {
                 stream.extend(Class::Demand, None);
             }
             let position = stream.find(row)?;
-            if !stream.chunks[position].transfer.is_done() {
-                stream.lengthen_ring(position);
-            }
             let passed = stream.chunks.range(stream.reached_chunks.min(position)..=position);
             stream.slice_rows = stream.slice_rows.max(passed.map(|chunk| chunk.rows.count).sum());
             Some(position)
