@@ -24,16 +24,6 @@ pub(crate) struct BufferMemory {
 }
 
 impl BufferMemory {
-    /// What this thread's buffers hold.
-    pub fn held_bytes() -> usize {
-        HELD_BYTES.try_with(|held_bytes| held_bytes.load(Relaxed)).unwrap_or(0)
-    }
-
-    /// Whether this thread could hold `bytes` more, only to wait less, and leave pins and other threads all that they need.
-    pub fn is_at_hand(job: &Job, bytes: usize) -> bool {
-        Self::held_bytes() + bytes <= job.gather_bytes(0, PINNED.needed_bytes(job.now()))
-    }
-
     pub fn zeroed(job: &Job, bytes: usize) -> Option<Self> {
         let memory = Self::new(job, bytes)?;
         if !memory.buffer.is_zeroed() {

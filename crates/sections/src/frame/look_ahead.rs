@@ -7,11 +7,9 @@
 //!
 //! The loop is only a part of a batch's work, and too short to hide a chain of rounds. A slice that follows chains works on two
 //! batches, so that the long first rounds of one fill the waits of the other's stragglers (journal/sections-two-batches-ahead.md).
-//! Any slice gets [further batches](crate::runahead::depth) if its loop keeps waiting.
 //! Stragglers cost a send to each lender however few they are, so while there is time they wait for the other batch's next round.
 
 use std::ptr::NonNull;
-use std::time::Instant;
 
 use farside_cache::SignalMask;
 use farside_governor::batch::{Batch, MAX_ITERATIONS, Outcome};
@@ -20,7 +18,7 @@ use farside_shelter::floats::QuietX87;
 
 use super::Frame;
 use crate::buffers::pipeline::LOOP_STAGE;
-use crate::buffers::{Batched, BufferMemory, Wants};
+use crate::buffers::{Batched, Wants};
 use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
@@ -87,8 +85,7 @@ impl RunningFrame<'_> {
             .filter(|section| section.runahead() == Some(runahead))
             .for_each(Section::forget_turns);
         let slice = &mut frame.runaheads.slices[runahead];
-        let was_ahead = slice.ahead > 0;
-        if was_ahead {
+        if slice.ahead > 0 {
             slice.ahead -= 1;
             slice.rounds.promote(|_| {});
             frame.fed_by(runahead).for_each(|buffers| buffers.promote());
@@ -108,12 +105,6 @@ impl RunningFrame<'_> {
         self.finish(runahead);
 
         let frame = self.frame();
-        let slice = &mut frame.runaheads.slices[runahead];
-        if was_ahead {
-            slice.further_depth.take_batch(Instant::now());
-        } else {
-            slice.further_depth.start_again();
-        }
         let depth = frame.next_depth(runahead);
         let slice = &mut frame.runaheads.slices[runahead];
         (slice.depth, slice.ahead) = (depth, slice.ahead.min(depth));
@@ -148,9 +139,7 @@ impl RunningFrame<'_> {
                 {
                     self.frame().job.cache.lane().flush();
                 }
-                let began = Instant::now();
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
-                self.frame().runaheads.slices[runahead].further_depth.note_wait(began.elapsed());
                 self.frame().drop_failed_reads(runahead);
             }
             if phase == Phase::Done || self.frame().runaheads.slices[runahead].rounds.phase == Phase::Done {
@@ -283,17 +272,7 @@ impl Frame {
         if !(slice.rounds.outcome.gathered && slice.rounds.breadth() >= fewest && slice.rounds.can_go_on()) {
             return 0;
         }
-        if !may_deepen || !slice.deepening.take_chance() {
-            return 1;
-        }
-        let least = if slice.rounds.is_chain() { CHAIN_DEPTH } else { 1 };
-        let (wanted, stages) = (least + slice.further_depth.further_batches(), slice.rounds.stages().len());
-        if wanted == least || wanted < stages || BufferMemory::is_at_hand(self.job, BufferMemory::held_bytes() / stages)
-        {
-            wanted.min(stages).max(least)
-        } else {
-            least.max(stages - 1)
-        }
+        if may_deepen && slice.rounds.is_chain() && slice.deepening.take_chance() { CHAIN_DEPTH } else { 1 }
     }
 
     /// Whether all that a slice would fetch comes from forecasts, which its loop now follows.

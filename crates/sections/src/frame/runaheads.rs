@@ -9,7 +9,7 @@ use farside_governor::batch::{Batches, FEW, Outcome};
 use crate::buffers::pipeline::{LOOP_STAGE, Pipeline};
 use crate::job::Job;
 use crate::readable::Snapshot;
-use crate::runahead::{Depth, GroupPrefetch, Phase, Rounds};
+use crate::runahead::{GroupPrefetch, Phase, Rounds};
 
 /// A slice's first access to a stream tells the stream where the loop is, if it comes this early in a batch. It need
 /// not come in the first iteration, as a stream may be read only for rows that pass a filter.
@@ -31,7 +31,6 @@ pub(super) struct SliceState {
     /// How many batches after the loop's it has begun, and how many it is to.
     pub ahead: usize,
     pub depth: usize,
-    pub further_depth: Depth,
     /// The guess that the budget has room for more than one.
     pub deepening: Backoff,
     /// It has taken a step since the loop last called.
@@ -233,7 +232,6 @@ impl Runaheads {
             rounds: Pipeline::default(),
             ahead: 0,
             depth: 0,
-            further_depth: Depth::default(),
             deepening: Backoff::default(),
             has_moved: false,
             uncounted: 0,

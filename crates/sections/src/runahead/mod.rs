@@ -8,11 +8,9 @@
 //! If `index` is pinned, [`group_prefetch`] uses the same rounds to hide the processor's own misses. If the keys form a
 //! linked list, [`list_ranking`] tells the slice where each is.
 
-pub mod depth;
 pub mod group_prefetch;
 pub mod list_ranking;
 pub mod rounds;
 
-pub(crate) use self::depth::Depth;
 pub(crate) use self::group_prefetch::{GroupPrefetch, PROCESSOR_CACHE_BYTES};
 pub(crate) use self::rounds::{Launch, Phase, Rounds};
