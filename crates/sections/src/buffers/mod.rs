@@ -102,10 +102,8 @@ pub(crate) trait Batched {
         false
     }
 
-    /// A round has ended. Says how much it wanted, which may be requested with that of later rounds.
-    fn end_round(&mut self) -> Wants {
-        Wants::Many
-    }
+    /// A round has ended. What it wanted may be requested with that of later rounds.
+    fn end_round(&mut self) {}
 
     /// Whether the slice never looks at what it wants here. That is then requested after its last round, all at once.
     fn can_wait(&self) -> bool {
@@ -134,15 +132,6 @@ pub(crate) trait Batched {
 
     /// The loop moves on to the batch that was the next.
     fn promote(&mut self) {}
-}
-
-/// How much a round has wanted.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Wants {
-    None,
-    /// A small part of the batch's records. To request them costs as many sends as a long round does.
-    Stragglers,
-    Many,
 }
 
 /// An access that has missed.

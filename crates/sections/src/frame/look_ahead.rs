@@ -7,7 +7,6 @@
 //!
 //! The loop is only a part of a batch's work, and too short to hide a chain of rounds. A slice that follows chains works on two
 //! batches, so that the long first rounds of one fill the waits of the other's stragglers (journal/sections-two-batches-ahead.md).
-//! Stragglers cost a send to each lender however few they are, so while there is time they wait for the other batch's next round.
 
 use std::ptr::NonNull;
 
@@ -17,8 +16,8 @@ use farside_governor::budget::Use;
 use farside_shelter::floats::QuietX87;
 
 use super::Frame;
+use crate::buffers::Batched;
 use crate::buffers::pipeline::LOOP_STAGE;
-use crate::buffers::{Batched, Wants};
 use crate::counters::own_fetched_bytes;
 use crate::mapped::pinned::PINNED;
 use crate::readable::Reader;
@@ -121,23 +120,12 @@ impl RunningFrame<'_> {
                 self.run_round(runahead, false);
                 continue;
             }
-            if phase == Phase::Holding {
-                frame.request_stragglers(runahead);
-                frame.job.cache.lane().flush();
-                continue;
-            }
             if frame.fed_by(runahead).any(|buffers| !buffers.has_arrived()) {
                 for other in 0..frame.runaheads.slices.len() {
                     self.frame().runaheads.slices[other].has_moved |= self.step_ahead(other, STEP_ITERATIONS);
                 }
                 while self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived()) && self.fill_wait(runahead) {
                     self.frame().job.cache.lane().poll();
-                }
-                // The round trips are too long for the work at hand, so none may be put off.
-                if self.frame().fed_by(runahead).any(|buffers| !buffers.has_arrived())
-                    && self.frame().request_held(runahead)
-                {
-                    self.frame().job.cache.lane().flush();
                 }
                 self.frame().fed_by(runahead).for_each(|buffers| buffers.receive());
                 self.frame().drop_failed_reads(runahead);
@@ -189,13 +177,9 @@ impl RunningFrame<'_> {
             }
             self.frame().select(runahead, LOOP_STAGE);
         }
-        // One batch's stragglers travel with the other's round. Those of the loop's next batch have no time to wait for one.
-        let frame = self.frame();
-        let slice = &frame.runaheads.slices[runahead];
-        let is_due = slice.ahead > 0 && slice.rounds.stages()[LOOP_STAGE + 1].phase == Phase::Holding;
-        if has_requested || is_due {
-            frame.request_held(runahead);
-            frame.job.cache.lane().flush();
+        // One batch's stragglers travel with the other's round, if both have ended.
+        if has_requested {
+            self.frame().job.cache.lane().flush();
         }
         has_moved
     }
@@ -232,12 +216,6 @@ impl RunningFrame<'_> {
         // Nobody waits for what a later stage wants. So it must go where the loop cannot see it, also in a section that is new.
         let may_send =
             stage == LOOP_STAGE || stage <= frame.runaheads.slices[runahead].ahead && frame.select(runahead, stage);
-        let wants = if may_send { frame.end_round(runahead) } else { Wants::None };
-        let rounds = &mut frame.runaheads.slices[runahead].rounds.stages_mut()[stage];
-        if wants == Wants::Stragglers && stage != LOOP_STAGE && !rounds.is_last() {
-            rounds.phase = Phase::Holding;
-            return false;
-        }
         let sent = may_send && frame.send(runahead);
         frame.runaheads.slices[runahead].rounds.stages_mut()[stage].sent(sent);
         sent
@@ -366,41 +344,6 @@ impl Frame {
         self.runaheads.slices[runahead].rounds.begin(batch);
     }
 
-    /// Ends a round, and says how much it wanted that the next one needs.
-    fn end_round(&mut self, runahead: usize) -> Wants {
-        let mut needed = Wants::None;
-        for buffers in self.fed_by(runahead) {
-            let wants = buffers.end_round();
-            if !buffers.can_wait() {
-                needed = needed.max(wants);
-            }
-        }
-        needed
-    }
-
-    /// Queues requests for the stragglers that the batches ahead hold. False if there are none.
-    fn request_held(&mut self, runahead: usize) -> bool {
-        let mut has_requested = false;
-        for stage in 1..=self.runaheads.slices[runahead].ahead {
-            let slice = &self.runaheads.slices[runahead];
-            if stage <= slice.ahead
-                && slice.rounds.stages()[stage].phase == Phase::Holding
-                && self.select(runahead, stage)
-            {
-                has_requested |= self.request_stragglers(runahead);
-                self.select(runahead, LOOP_STAGE);
-            }
-        }
-        has_requested
-    }
-
-    /// Queues requests for the stragglers that the selected batch holds.
-    fn request_stragglers(&mut self, runahead: usize) -> bool {
-        let sent = self.send(runahead);
-        self.runaheads.slices[runahead].rounds.sent(sent);
-        sent
-    }
-
     /// Queues requests for what a round wanted. False if it wanted nothing.
     fn send(&mut self, runahead: usize) -> bool {
         let is_gathered = |section: &Section| section.takes_rounds() && !section.claimed.is_empty();
@@ -408,6 +351,7 @@ impl Frame {
         if self.fed_by(runahead).next().is_none() || !self.sections.iter().any(is_gathered) {
             return false;
         }
+        self.fed_by(runahead).for_each(|buffers| buffers.end_round());
         let _signals = SignalMask::block();
         let send = |sent, buffers: &mut dyn Batched| buffers.send() | sent;
         let mut sent = self.fed_by(runahead).filter(|buffers| !buffers.can_wait()).fold(false, send);

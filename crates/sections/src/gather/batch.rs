@@ -8,7 +8,6 @@ use super::records::{MAX_RECORDS, Records};
 use super::table::Table;
 use super::trace::Trace;
 use super::windows::Windows;
-use crate::buffers::Wants;
 use crate::buffers::memory::BufferMemory;
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
@@ -182,23 +181,9 @@ impl BatchBuffer {
         Ok(found)
     }
 
-    /// Ends a round, and says how much has yet to be requested.
-    pub fn end_round(&mut self) -> Wants {
-        self.trace.end_round();
-        self.wants()
-    }
-
-    fn wants(&self) -> Wants {
-        match self.trace.unrequested() {
-            0 => Wants::None,
-            wants if wants * STRAGGLERS_DIVISOR < self.trace.len() => Wants::Stragglers,
-            _ => Wants::Many,
-        }
-    }
-
     /// Queues requests for what the round wanted. False if that was nothing.
     pub fn request(&mut self, source: Option<&mut dyn Source>) -> bool {
-        let are_stragglers = self.wants() == Wants::Stragglers;
+        let are_stragglers = (1..self.trace.len().div_ceil(STRAGGLERS_DIVISOR)).contains(&self.trace.unrequested());
         self.has_stragglers |= are_stragglers;
         let mut has_windows = false;
         if let Some(windows) = &mut self.windows {

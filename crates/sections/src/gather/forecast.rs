@@ -16,7 +16,7 @@ use farside_governor::backoff::Backoff;
 use super::batch::{BatchBuffer, Full, MIN_RECORDS, Source};
 use super::trace::NEAR_ENTRIES;
 use crate::buffers::pipeline::Pipeline;
-use crate::buffers::{Ahead, Batched, Miss, Wants};
+use crate::buffers::{Ahead, Batched, Miss};
 use crate::counters::Counters;
 use crate::handle::{AccessHandle, Side};
 use crate::job::Job;
@@ -248,8 +248,10 @@ impl Batched for Forecast {
         self.filling.as_mut().is_some_and(|batch| batch.request(None))
     }
 
-    fn end_round(&mut self) -> Wants {
-        self.filling.as_mut().map_or(Wants::None, BatchBuffer::end_round)
+    fn end_round(&mut self) {
+        if let Some(batch) = &mut *self.filling {
+            batch.trace.end_round();
+        }
     }
 
     /// The slice never looks at a forecast's records, so the wants of all its rounds can go together.

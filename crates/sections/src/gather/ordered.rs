@@ -15,7 +15,7 @@ use super::claimed::ClaimedLines;
 use super::forecast::Forecast;
 use super::windows::{self, Windows};
 use crate::buffers::pipeline::Pipeline;
-use crate::buffers::{Ahead, Batched, Buffer, Miss, Served, Wants};
+use crate::buffers::{Ahead, Batched, Buffer, Miss, Served};
 use crate::counters::Counters;
 use crate::handle::AccessHandle;
 use crate::job::Job;
@@ -243,10 +243,6 @@ impl Batched for OrderedGather {
 
     fn promote(&mut self) {
         self.batch.promote(|batch| batch.show_to(&self.handles));
-    }
-
-    fn end_round(&mut self) -> Wants {
-        self.batch.end_round()
     }
 
     fn send(&mut self) -> bool {

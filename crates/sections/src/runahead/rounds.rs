@@ -21,8 +21,6 @@ const SMALL_ROOM_DIVISOR: usize = 16;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Phase {
     Running,
-    /// Its last round wanted only stragglers, which wait to be requested with another batch's long round.
-    Holding,
     /// It waits for what its last round wanted, and then runs another.
     Fetching,
     /// It has wanted everything, though that may not have arrived.
