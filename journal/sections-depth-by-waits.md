@@ -1,4 +1,4 @@
-# A slice gets further batches ahead if its loop keeps waiting
+# The next batch begins during a wait; further batches lose
 
 **Problem.** What a slice had in flight did not grow with the round trip: one batch, or two for chains. `rollup`'s lookup works on a batch for about 0.3 ms, and a typical wait among 120 lenders is as long.
 It waited for 27 thread-seconds at 16 GiB, and at a round trip of 2 ms it took four times as long as at 20 µs. `join`'s probe idled for a fifth of its time once it made [fewer sends](sections-stragglers.md).
@@ -22,7 +22,9 @@ Alternating runs with one thread, and 500 µs:
 | `rollup`'s waits for gathers, one run | 1.5 | **0.3** |
 | Its lookup, s | 3.1 | 2.3 |
 
-## Further batches, by the waits
+## Further batches, by the waits: built, and taken back
+
+The commits "Run further batches ahead of a loop that keeps waiting" and "Lengthen a stream's ring for a slice that is far ahead" have this.
 
 A batch is late if the loop has waited for over a twelfth of its time. After four more late batches than not, the slice gets a further one, up to seven. It needs *memory at hand*: all of the thread's buffers must stay within three eighths of what pins leave of its share.
 What is ahead is lost when a loop ends, so each further batch is also earned anew in each run of the loop, by four that it has used.
@@ -40,16 +42,22 @@ The slice's input must keep up. So a stream whose slice has to wait, and holds m
 
 The lenders had to share two cores with other work, which is why the loop waited at 20 µs too. The further bytes are those beyond the end of each thread's part, which has only a hundred batches here.
 
-**A loop that does not wait pays** two readings of the clock for each batch, and gets no further buffer. A unit test holds that, also for a lender that pauses now and then.
+**At full size it lost a tenth.** `rollup` at 16 GiB, 16 threads and 8% local, on 120 lenders at 20 µs and a quiet machine, with batches that begin during waits; two runs each:
+
+| | Seconds | GB read | The job's time in user space, s |
+|---|---|---|---|
+| With further batches | 10.5, 10.8 | 29.5, 29.9 | 68-70 |
+| **Without,** as now | 9.6, 9.5 | 28.8 | 60-62 |
+
+**The wrong guess** was that a wait means too little in flight. There it comes from queues at the lenders, which more batches only lengthen. The other loops slowed too, perhaps as the buffers took memory from the kept fields.
 
 | Option | Against it |
 |---|---|
-| Size by the measured round trip | The depth also depends on the loop's speed, on the number of rounds, and on the slowest of eight lenders. The wait has all of those in it |
+| Allow it only where the *least* round trip is long | Not built. It is the next thing to try, but the store keeps no such figure yet |
 | Always two or three batches | At 16 GiB on a disturbed host, `rollup`'s lookup took 4.06 s with one, 3.92 with two and 4.34 with three, all with the old ring. A study lost a tenth by it at 20 µs |
 | Take batches back when the waits end | Their buffers stay in the rotation until the frame rests, so it would gain nothing |
 | Longer batches | [Tried](sections-batch-length.md): they leave the processor's cache |
 
 ## What stands in the way
 
-At 8% local, `join`'s buffers already take more than is at hand, so it gets no further batch, however long the round trip. [Less bookkeeping for each record](sections-stragglers.md#what-stands-in-the-way) would change that.
-A stream that no slice reads keeps its ring, as do hashed gathers and the shared cache their one batch.
+What is in flight grows by only one batch with the round trip. At 8% local, `join` has no memory for more: [less bookkeeping for each record](sections-stragglers.md#what-stands-in-the-way) would change that.
