@@ -8,7 +8,7 @@
 - **Fix:** a lender says in each answer whether it has been told to stop; a drain looked the same before, and never ends. An allocation without room [waits](../../crates/store/src/protocol/coordinator/restarts.rs) if two or more such lenders still run or have no successor yet, however many hosts serve.
   It then waits for the last of them, and for two minutes after each one's exit at most.
 - **Test:** in the simulator, `an_allocation_waits_for_as_many_turns_of_a_restart_as_it_needs`; on real processes, `tests/bugs/allocation-is-refused-while-lenders-take-turns`.
-- **Cost:** if several lenders are stopped for good at once, an allocation that has no room is refused two minutes after the last has left. If one of them has to stay for a last copy, it waits for a new lender, and says so.
+- **Cost:** if several lenders are stopped for good at once, an allocation that has no room is refused two minutes after the last has left. If one of them had to stay for a last copy, it [waited without end](allocation-waits-for-lenders-that-never-return.md), which is mended too.
 
 | Option | Against it |
 |---|---|

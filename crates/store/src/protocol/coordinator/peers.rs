@@ -135,6 +135,10 @@ pub(super) struct Lender {
     was_refused: bool,
     /// When it was last taken to be up.
     pub suspected_at: Duration,
+    /// When the job first heard of it.
+    pub known_since: Duration,
+    /// When it first said that it has been told to stop, if its `room` says so.
+    pub stopping_since: Duration,
     /// Answers that are due at once, which a pull's is not. For each, the latest liveness probe before its command was sent.
     awaited: VecDeque<u64>,
     /// The latest liveness probe since which it was asked something, and has answered.
@@ -192,6 +196,8 @@ impl Lender {
             strikes: 0,
             was_refused: false,
             suspected_at: Duration::ZERO,
+            known_since: now,
+            stopping_since: now,
             awaited: VecDeque::new(),
             answered_liveness_probe: 0,
             answered_at: Duration::ZERO,
@@ -690,6 +696,9 @@ impl Peers {
         lender.is_given_up &= answer.room.shrinks_to_bytes.is_some() == lender.room.shrinks_to_bytes.is_some();
         if !(lender.member.draining || lender.is_recalled) || answer.room.used_bytes < lender.room.used_bytes {
             lender.emptied_at = self.now;
+        }
+        if answer.room.is_stopping && !lender.room.is_stopping {
+            lender.stopping_since = self.now;
         }
         (lender.room, lender.quiet_since, lender.strikes, lender.was_refused) = (answer.room, self.now, 0, false);
         (lender.served_bytes, lender.answered_at) = (Some(answer.served_bytes), self.now);

@@ -332,7 +332,7 @@ impl Coordinator {
             if !std::mem::replace(&mut reservation.was_told_of, true) {
                 self.events.handle_waiting_allocation(reservation.bytes(), &self.peers);
             }
-            self.ask_for_successors();
+            self.ask_for_an_allocations_room();
         }
         waits
     }

@@ -2,6 +2,7 @@
 //!
 //! Such lenders take no copies, and all stay, as none counts on another that is stopping. A job that needs nothing keeps both its copies so.
 //! One whose allocation, write or sync needs their room asks them to leave in turns, and waits for their successors.
+//! While two hosts serve, an allocation waits for a limited time, and asks only once a lender has come back.
 
 use std::time::Duration;
 
@@ -10,20 +11,37 @@ use farside_wire::control::Command;
 use super::Coordinator;
 use super::peers::{Lender, Peers};
 
-/// A lender that has stopped is expected back for this long. A machine's reboot takes less.
+/// A lender is expected to leave for this long after it was told to stop, and back for as long after it has left. A machine's reboot takes less.
 const LONGEST_RESTART: Duration = Duration::from_secs(120);
 /// A lender forgets the request at each of its looks, which come about as often.
 const ASKING_PERIOD: Duration = Duration::from_millis(200);
 
-/// How many lenders have been told to stop, and still run or have yet to be replaced.
-fn restarting_lenders(peers: &Peers) -> usize {
-    let has_successor = |old: &Lender| {
-        peers
-            .iter()
-            .any(|(_, new)| new.member.address == old.member.address && new.is_up() && new.served_bytes.is_some())
+/// Whether a lender that was told to stop has lately been replaced. Nothing else tells a restart from a stop.
+fn are_lenders_returning(peers: &Peers) -> bool {
+    let newcomers = answering(peers).filter(|new| peers.now < new.known_since + LONGEST_RESTART);
+    let replaces = |new: &Lender, old: &Lender| {
+        new.member.address == old.member.address
+            || (new.member.host == old.member.host && new.known_since > old.stopping_since)
     };
-    let is_expected = |lender: &Lender| peers.now < lender.suspected_at + LONGEST_RESTART && !has_successor(lender);
-    peers.iter().filter(|(_, lender)| lender.room.is_stopping && (lender.is_up() || is_expected(lender))).count()
+    let mut stopped = peers.iter().filter(|(_, old)| old.room.is_stopping && !old.is_up());
+    stopped.any(|(_, old)| newcomers.clone().any(|new| replaces(new, old)))
+}
+
+fn answering(peers: &Peers) -> impl Iterator<Item = &Lender> + Clone {
+    peers.iter().map(|(_, lender)| lender).filter(|lender| lender.is_up() && lender.served_bytes.is_some())
+}
+
+/// How many lenders have been told to stop, and may yet be replaced.
+fn restarting_lenders(peers: &Peers) -> usize {
+    let are_returning = are_lenders_returning(peers);
+    let is_expected = |old: &Lender| {
+        if old.is_up() {
+            return are_returning || peers.now < old.stopping_since + LONGEST_RESTART;
+        }
+        peers.now < old.suspected_at + LONGEST_RESTART
+            && !answering(peers).any(|new| new.member.address == old.member.address)
+    };
+    peers.iter().filter(|(_, lender)| lender.room.is_stopping && is_expected(lender)).count()
 }
 
 impl Coordinator {
@@ -42,6 +60,13 @@ impl Coordinator {
             0 => false,
             1 => has_waited,
             _ => has_waited || peers.is_cut_off() || self.granted_bytes + bytes <= self.shortfall.whole_bytes(),
+        }
+    }
+
+    /// A turn leaves data with one copy until the successor is there. An allocation that can be refused does not take that risk blindly.
+    pub(super) fn ask_for_an_allocations_room(&mut self) {
+        if self.peers.is_cut_off() || are_lenders_returning(&self.peers) {
+            self.ask_for_successors();
         }
     }
 

@@ -121,10 +121,36 @@ fn an_allocation_waits_for_as_many_turns_of_a_restart_as_it_needs() {
         for (lenders, stopping, slabs) in [(4, 4, 14), (8, 8, 65), (8, 6, 65)] {
             let mut cluster = Cluster::with_a_waiting_job(seed, lenders, slabs);
             cluster.stop_together(stopping);
+            if stopping < lenders {
+                // While two hosts serve, the turns begin once a lender has come back.
+                (cluster.lenders[0].ledger, cluster.lenders[0].is_listed) = (None, false);
+                cluster.join("0".into(), UNITS);
+            }
             cluster.jobs[0].coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 20], Placement::new(0));
             cluster.jobs[0].is_reserving = true;
             cluster.take_turns_until(|it| !it.jobs[0].is_reserving);
             assert_eq!(cluster.jobs[0].refusals, 0, "seed {seed}, {stopping} of {lenders}: {:?}", cluster.books());
+        }
+    }
+}
+
+#[test]
+fn an_allocation_is_refused_and_costs_no_copy_if_stopped_lenders_never_return() {
+    for (lenders, stopping, slabs) in [(5, 3, 45), (8, 6, 65)] {
+        let mut cluster = Cluster::with_a_waiting_job(0, lenders, slabs);
+        cluster.stop_together(stopping);
+        // The second is not made to wait all over again.
+        for seconds in [130, 20] {
+            let deadline = cluster.now + Duration::from_secs(seconds);
+            cluster.jobs[0].coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 5], Placement::new(0));
+            (cluster.jobs[0].is_reserving, cluster.jobs[0].refusals) = (true, 0);
+            while cluster.jobs[0].is_reserving {
+                assert!(cluster.now < deadline, "{stopping} of {lenders}: no answer");
+                cluster.let_one_leave();
+                cluster.step_unchecked();
+            }
+            assert_eq!(cluster.jobs[0].refusals, 1);
+            assert_eq!(cluster.living().count(), lenders, "a lender was sent away");
         }
     }
 }
