@@ -28,4 +28,4 @@
   So the machine has to crash, and be back, while writes are in flight that are as old as the slab's first after the snapshot. We had taken that for too narrow to meet, but the first form of the simulator's story, in which a resumption takes no time, read old values in 3 of 300 seeds.
   That form is kept as a test that is expected to fail. A digest of the writes would close the race, but needs a version for each copy and a list of recent digests beside it.
 - A copy that comes back from before its move takes up room until its slab is released or the job ends.
-- Only the job knows the version. While it is suspended, `farside status` and the caretakers count an old copy as one of two. If the other is lost then, the job ends with 69 when it needs that slab, and reads nothing old.
+- Only the job knows its latest version. While it is suspended, `farside status` counts an old copy as one of two, and so do the lenders [unless the other copy exposes it](stopping-lender-counts-on-a-resumed-copy.md). If the other is lost then, the job ends with 69 when it needs that slab, and reads nothing old.

@@ -83,11 +83,21 @@ pub struct Held {
     pub epoch: Epoch,
     /// Of two copies in one epoch, the one that is behind may have lost writes, or only lack some that never completed.
     pub version: Version,
+    /// The latest that the job has named to this copy. So many writes have completed.
+    pub jobs_version: Version,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by
     /// then. So `farside status` does not count the copy, or an operator might stop a lender on the strength of it.
     pub is_doomed: bool,
+}
+
+impl Held {
+    /// Whether it lacks a write that `other` knows to have completed. No sound copy does, unless the job has written since it was looked at.
+    pub fn has_lost_writes(&self, other: &Self) -> bool {
+        let are_complete = self.condition.is_complete() && other.condition.is_complete();
+        are_complete && self.epoch == other.epoch && self.version < other.jobs_version
+    }
 }
 
 /// The state of a copy.

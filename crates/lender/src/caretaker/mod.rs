@@ -23,7 +23,7 @@
 //! 5. **A slab that any lender knows to be released is dropped,** and not repaired. Its id is never used again.
 //!    So is a whole heap that any lender knows to have ended.
 //! 6. **A clone has its source's [version](farside_wire::Version),** so the job knows one that comes from a lender whose memory has gone back.
-//!    Among the copies of one epoch, caretakers keep and clone those with the latest version.
+//!    Among the copies of one epoch, caretakers keep and clone those with the latest version. They count none that [has lost writes](Held::has_lost_writes).
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -232,10 +232,16 @@ fn partners_of(lender: LenderId, members: &[Member]) -> BTreeSet<LenderId> {
 /// Only the copies of a lender that `counts` can take their place.
 pub fn last_copy_bytes(own: &Stock, others: &[&Stock], counts: impl Fn(&Stock) -> bool) -> u64 {
     let released = released(others.iter().copied().chain([own]));
+    let own_copies = BTreeMap::from_iter(own.copies.iter().map(|copy| (copy.slab, copy)));
     let mut newest = BTreeMap::new();
-    for copy in others.iter().filter(|stock| counts(stock)).flat_map(|stock| &stock.copies) {
-        let epoch = newest.entry(copy.slab).or_insert(None);
-        *epoch = (copy.condition.is_complete() && !copy.is_doomed).then_some(copy.epoch).max(*epoch);
+    for stock in others.iter().filter(|stock| counts(stock)) {
+        // A job that both hear checks its copies by itself, and may have written since the other was asked.
+        let is_tended = own.is_heard && stock.is_heard;
+        for copy in &stock.copies {
+            let is_old = !is_tended && own_copies.get(&copy.slab).is_some_and(|own| copy.has_lost_writes(own));
+            let epoch = newest.entry(copy.slab).or_insert(None);
+            *epoch = (copy.condition.is_complete() && !copy.is_doomed && !is_old).then_some(copy.epoch).max(*epoch);
+        }
     }
     let is_last = |copy: &&Held| {
         copy.condition.is_complete()
@@ -251,10 +257,11 @@ fn released<'a>(stocks: impl Iterator<Item = &'a Stock>) -> RangeSet<u64> {
 
 #[cfg(test)]
 mod tests {
-    use farside_wire::control::Room;
+    use farside_wire::control::{Command, Pull, Room};
     use farside_wire::{Epoch, SLAB_UNIT_BYTES, Version};
 
     use super::*;
+    use crate::ledger::Ledger;
 
     /// What the first lender orders for its marked copy of a slab, if two others have frozen ones. Each is given by its rack.
     fn task_for_a_marked_copy(racks: [&str; 3]) -> Task {
@@ -273,6 +280,7 @@ mod tests {
                     bytes: SLAB_UNIT_BYTES,
                     epoch: Epoch(0),
                     version: Version(0),
+                    jobs_version: Version(0),
                     condition,
                     is_doomed: false,
                 }],
@@ -292,5 +300,53 @@ mod tests {
     fn a_marked_copy_stays_if_it_has_become_the_last_outside_a_rack() {
         assert!(matches!(task_for_a_marked_copy(["a", "a", "b"]), Task::Doom(.., true)));
         assert!(matches!(task_for_a_marked_copy(["a", "b", "b"]), Task::Mark(.., false)));
+    }
+
+    const JOB: JobId = JobId(1);
+
+    /// The stock of a lender whose job is silent, and whose one copy has admitted a write at each of these counts of completed ones.
+    fn stock_after_writes(completed: &[u64]) -> Stock {
+        let (mut ledger, slab) = (Ledger::new(4 * SLAB_UNIT_BYTES), SlabId(0));
+        ledger.open_session(JOB, 1);
+        ledger.handle_command(JOB, 1, Command::Reserve { slab, bytes: SLAB_UNIT_BYTES, replaces: None }, |_| Some(()));
+        for &count in completed {
+            ledger.admit_write(JOB, slab, Epoch(0), Version(count)).unwrap();
+        }
+        let mut stock = Stock { is_heard: false, ..ledger.stock(JOB) };
+        stock.copies[0].condition = Condition::Frozen;
+        stock
+    }
+
+    #[test]
+    fn a_stopping_lender_counts_on_a_copy_that_lacks_only_writes_in_flight_but_not_on_one_that_has_lost_any() {
+        let own = stock_after_writes(&[0, 1, 2, 2]);
+        assert_eq!(last_copy_bytes(&own, &[&stock_after_writes(&[0, 1])], |_| true), 0);
+        let old = stock_after_writes(&[0]);
+        assert_eq!(last_copy_bytes(&own, &[&old], |_| true), SLAB_UNIT_BYTES);
+        assert_eq!(last_copy_bytes(&old, &[&own], |_| true), 0);
+
+        // A job that runs has written on since the other was asked.
+        let [own, earlier] = [own, old].map(|stock| Stock { is_heard: true, ..stock });
+        assert_eq!(last_copy_bytes(&own, &[&earlier], |_| true), 0);
+    }
+
+    #[test]
+    fn a_draining_lender_clones_its_copy_and_does_not_give_it_up_for_two_that_have_lost_writes() {
+        let tasks_beside = |completed: &[u64]| {
+            let mut own = Stock { owed_bytes: Some(SLAB_UNIT_BYTES), ..stock_after_writes(&[0, 1, 2, 2]) };
+            own.copies[0].condition = Condition::Marked;
+            let empty = Stock { copies: Vec::new(), ..stock_after_writes(&[]) };
+            let site = |(id, stock): (u16, Stock)| {
+                (Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), id.to_string(), 0), vec![stock])
+            };
+            let stocks = [own, stock_after_writes(completed), stock_after_writes(completed), empty];
+            let stocks = Vec::from_iter((1..).zip(stocks).map(site));
+            let mut caretaker = Caretaker::new(LenderId(1));
+            caretaker.handle_members(&Vec::from_iter(stocks.iter().map(|(member, _)| member.clone())));
+            caretaker.begin_round(&[JOB], std::iter::empty(), true, Duration::ZERO).unwrap();
+            Vec::from_iter(caretaker.end_round(&stocks, Duration::ZERO).into_values().flatten().map(|it| it.task))
+        };
+        assert!(matches!(tasks_beside(&[0, 1])[..], [Task::Doom(.., true)]));
+        assert!(matches!(tasks_beside(&[0])[..], [Task::Clone(Pull { version: Version(4), .. })]));
     }
 }

@@ -84,15 +84,23 @@ impl Sighting {
         self.copies.iter().find(|&&(index, _)| index == site).map(|&(_, copy)| copy)
     }
 
+    /// All copies but those that are known to have lost writes.
+    fn sound(&self) -> impl Iterator<Item = Holder> + Clone {
+        self.copies
+            .iter()
+            .copied()
+            .filter(|(_, copy)| !self.copies.iter().any(|(_, other)| copy.has_lost_writes(other)))
+    }
+
     fn complete(&self) -> impl Iterator<Item = Holder> + Clone {
-        self.copies.iter().copied().filter(|(_, copy)| copy.condition.is_complete())
+        self.sound().filter(|(_, copy)| copy.condition.is_complete())
     }
 
     /// The copies of the latest epoch that has a complete one, with the clones that are being made of them.
     fn newest(&self) -> impl Iterator<Item = Holder> + Clone {
         let epoch = self.complete().map(|(_, copy)| copy.epoch).max();
         let counts = move |(_, copy): &Holder| Some(copy.epoch) == epoch && copy.condition != Condition::Filling;
-        self.copies.iter().copied().filter(counts)
+        self.sound().filter(counts)
     }
 }
 

@@ -170,6 +170,7 @@ impl<M> Ledger<M> {
                 arrived_bytes,
                 epoch: copy.epoch(),
                 version: copy.version.get(),
+                jobs_version: copy.jobs_version.get(),
                 condition,
                 is_doomed,
             }
