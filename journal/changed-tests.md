@@ -891,3 +891,8 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | [The differential test's](bugs/differential-test-fails-on-crowded-cores.md) 300 s stretch with the machine's load, up to four times, and its lenders have the higher priority. **It had failed** twice | **Eased.** Answers and warnings are judged as before. The bound of four is the second reader's |
 | The simulator's new story of snapshots lets the first lost writes complete before the crash, and skips the check for leftover copies. **It had failed,** with old values in 3 seeds of 300 | **Eased.** Its first form stays as an expected failure, and the race is a known issue |
 | Three tests of TLS's renewals went with their code, for tests of the new records | As strict for two. The third's replacement was not read |
+| The governor's simulated reports count the faults that a plan spares; a test that demanded a labouring plan be kept is replaced; `a_line_moves_by_the_run` has its stages in another order, as **it had failed** once | As strict |
+| A new test of the ways of splitting a row took the place of `tuned-csv-loops-are-not-foreseen` | It was weaker, so the reproducer is put back beside it |
+| `it_sleeps_through_an_injected_latency` is renamed, as a lender now spins there | **Weaker:** the assertion is the same, but no longer reaches the code that notices a crowded core |
+| `join`'s counts in `bench/records/core.csv` | Fewer sends and rounds, and 7% more bytes read, for windows. It also takes in 4% more read and 14% more written, which 713d97fa had already. Their cause was not traced |
+| The simulator's restart of six lenders of eight begins with one already replaced | **Weaker.** A job cannot tell the old form from a stop for good, which then hung. The old form is an open bug. No second reader |
