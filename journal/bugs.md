@@ -27,6 +27,7 @@ Mended, wholly or in part:
 - [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
 - [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
+- [A job that was cut off from etcd moved all its witnesses into one rack](bugs/cut-off-jobs-witnesses-shrink-to-one-rack.md)
 - [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
 - [A job that woke in an outage of etcd was ended, although its data was safe](bugs/woken-job-is-ended-in-an-outage-of-etcd.md)
 - [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
@@ -51,6 +52,7 @@ Mended, wholly or in part:
 - [A small `RUST_MIN_STACK` killed the job's agent](bugs/rust-min-stack-kills-the-agent.md)
 - [A step whose sanitizer was preloaded was refused](bugs/step-with-a-preloaded-sanitizer-is-refused.md)
 - [A step's mapping with `MAP_32BIT` escaped the budget](bugs/steps-low-mapping-escapes-the-budget.md)
+- [A stopping lender left with the last good copy, beside one from a snapshot](bugs/stopping-lender-counts-on-a-resumed-copy.md)
 - [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
 - [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
 - [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
@@ -63,6 +65,7 @@ Mended, wholly or in part:
 - [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
 - [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
 - [An allocation that waited for the lenders' restart was refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
+- [An allocation waited without end for lenders that were stopped for good](bugs/allocation-waits-for-lenders-that-never-return.md)
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
 - [An eviction storm on full links collapsed](bugs/write-storm-on-full-links-collapses.md)
 - [An orderly restart of all lenders ended every job that allocated](bugs/restart-of-all-lenders-refuses-an-allocation.md)
