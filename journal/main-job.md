@@ -117,3 +117,5 @@ and [sampled time no longer looks like a crawl](samples-that-looked-like-a-crawl
 1. `join` makes 15% more sends than before. Our guess is that the probe's buffers are now freed between two of its pieces, and its batches grow anew. That was not traced.
 2. `pagerank` still waits about 16 thread-seconds in page faults while it builds its adjacency lists, where it waited 21. With tiles from the start, the build once took 7.3-7.7 s; it now takes 7.9-8.1.
 3. By estimate, half of `join`'s sends are for [its stragglers](samples-that-looked-like-a-crawl.md#what-is-left-of-join).
+
+[The night with TLS](night-with-tls.md) continues this page.

@@ -87,3 +87,44 @@ Alternating runs on the quiet machine, in seconds. Only the first row is of one 
 | [Tiles in moving ranges](sweeps-in-the-night.md), with [one copy fewer on lenders](lender-processor-time.md) | `pagerank` | 24.0, 24.0, 23.3 | 22.3, 22.1, 22.5 |
 
 That 14.8 and a later 16.6 were slow in every phase. The host reported no stolen time to speak of, and the cause is unknown.
+
+## After
+
+289b411d against b145d9d3, by the rules of `bench/slowdown`: three alternating rounds, each with a new seed, and the older commit first.
+
+| Seconds | All-local | b145d9d3 | 289b411d | In the clear | The least that we wanted | 1.5x |
+|---|---|---|---|---|---|---|
+| `join` | 11.5, 9.3, 9.1 | 22.6, 29.1, 23.4 | **19.9, 18.7, 19.5** | 17.0, 17.3, 17.1 | 18: **missed** | 14.0 |
+| `rollup` | 6.9, 5.7, 6.2 | 12.5, 14.3, 12.5 | **9.4, 9.7, 10.5** | 8.9, 8.9, 9.0 | 10: met by the median | 9.3 |
+| `pagerank` | 9.6, 8.6, 9.0 | 23.9, 24.5, 25.0 | **22.9, 21.9, 22.8** | 18.7, 18.5, 20.8 | 19.5: **missed** | 13.5 |
+
+The medians gain 16, 22 and 7%, and no ranges overlap. That flatters the changes for speed: by `bench/phases` on other such machines, the commit before them took 20.4 to 22.7, 10.9 to 11.4 and 20.8 to 23.2 s.
+**Against that, only `rollup` clearly gains, and `pagerank` not at all.** `pagerank` reads 1.4% of its bytes by page faults, where it read 10%. In the clear the three jobs take what they took.
+
+The table again, from one further run of each. The limits are as above, within 6%.
+
+| | `join` | `rollup` | `pagerank` |
+|---|---|---|---|
+| **Took,** s | 20.7 | 9.9 | 21.9 |
+| Over the limit | 2.8x | 2.9x | 1.7x |
+| A thread's wait, ms: typical; slowest 1% | 0.39; 7.3 | 0.08; 6.3 | 0.16; 3.7 |
+
+| Phase | Half, 90%, last | Job: program | Ours | Cipher | Sockets | Waiting | Lenders: ours | Cipher | Sockets | Waiting |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `join` generates | 2.76, 2.77, 2.78 | 28% | 12 | 3 | 8 | 40 | 19% | 9 | 18 | 52 |
+| builds | 2.07, 2.08, 2.08 | 31 | 16 | 3 | 8 | 35 | 20 | 6 | 14 | 58 |
+| probes | 14.92, 14.94, 15.31 | 37 | 29 | 4 | 16 | 10 | 44 | 4 | 15 | 34 |
+| `rollup` generates | 2.35, 2.40, 2.42 | 7 | 20 | 4 | 11 | 56 | 37 | 13 | 26 | 22 |
+| runs its reports | 7.48, 7.50, 7.51 | 15 | 25 | 3 | 11 | 41 | 37 | 4 | 13 | 43 |
+| `pagerank` generates | 1.53, 1.60, 1.63 | 39 | 14 | 5 | 12 | 29 | 29 | 14 | 27 | 28 |
+| builds | 8.63, 8.64, 8.64 | 29 | 24 | 6 | 11 | 25 | 36 | 11 | 23 | 26 |
+| ranks | 11.42, 11.43, 11.43 | 73 | 10 | 3 | 5 | 6 | 16 | 4 | 9 | 70 |
+
+## What stands in the way
+
+- **`join`: the job's processors.** The probe takes them 224 core-seconds, where all-local takes 116, so 14 s on sixteen cores. Looking ahead is 155 of the whole job's thread-seconds. A lender that completed a probe [would not remove that](sections-stragglers.md).
+- **`pagerank`: the ranking's own loop,** which waits for memory. It has 73% of the job's cores for 11.4 s, which is 8.3 s where all-local's whole ranking takes 6.7. [No prefetch helps](sweeps-in-the-night.md#what-stands-in-the-way) on these processors.
+  Here lenders share the job's memory and its caches, as they would not in a cluster; we did not measure how much that costs. And its build moves 60 GB through the job, which costs it 1.5 s in sockets and the cipher.
+- **`rollup`: the lenders' processors while it generates,** 14 of 16. In its reports both sides wait for two fifths of the time.
+- **That waiting is not explained,** here or in the other phases that write. No window, ring or stripe changed it.
+- What is in flight [grows by only one batch](sections-depth-by-waits.md) with the round trip. Deeper batches cost `rollup` a tenth at 20 µs, and were taken back.

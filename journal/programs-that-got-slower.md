@@ -23,3 +23,23 @@ Three rounds, each with a new seed; the newest commit always ran last. Every run
 - There tuned `audience-reach` was still a quarter slower than untuned. So tuning can still lose, by size and machine.
 - The cause of pandas' loss is unknown. The pager's three changes and the order of the runs are the suspects.
 - The changes were not timed apart on this machine. `meter-billing` and `care_pathways` were not run; on crowded cores they still take over ten times as long.
+
+## What the manual of 0.5.0 had said
+
+Release 0.4.0 is commit 902e5cdf. Its figures are medians of three on a like machine, but from another day and not alternate, so a difference of under a tenth shows little.
+
+| | 0.4.0 | 0.5.0 | |
+| --- | --- | --- | --- |
+| `join`, `rollup`, `pagerank`: 120 lenders and a kill | 2.69x, 1.65x, 2.22x | 1.98x, 1.56x, 2.14x | Only `join`'s gain is clear |
+| The same on 16 lenders | 1.78x, 1.33x, 1.88x | 1.58x, 1.27x, 1.94x | **`pagerank` is worse** |
+| Stock DuckDB and polars | 3.0x, 2.8x | 3.20x, 2.88x | **Both are worse** |
+| The twenty programs' median | [3.4x to 4.6x](study-new-programs.md), at 2 GiB on crowded cores | 4.0x | No gain is shown |
+
+For the other suites, 0.4.0's manual gave figures of still earlier commits, mostly from single runs. Of those, these were worse:
+
+| | In that manual | 0.5.0 |
+| --- | --- | --- |
+| `pagerank`, slow link | 2.61x | 2.63x |
+| `pandas_many_to_many`, stock wheels | 2.65x | 3.35x |
+| `trade-marks`, `order-revenue`, `seller-trust`, `audience-reach` | 2.52x, 2.74x, 3.32x, 7.46x | 3.71x, 3.93x, 4.19x, 7.85x |
+| `igraph_pagerank` | 1.47x, tuned | Not measured: igraph can no longer be tuned, so it thrashes |
