@@ -30,8 +30,6 @@ pub(crate) struct Ground<B> {
     pub(crate) backing: B,
     pub(crate) table: Table,
     pub(crate) bitmaps: Bitmaps,
-    /// How many threads may have plots in one arena.
-    pub(crate) most_plots: usize,
     /// For the plots of all arenas.
     pub(crate) plot_permits: Permits,
 }
@@ -132,7 +130,8 @@ impl Arena {
     }
 
     fn begin_plot(&self, ground: &Ground<impl Backing>) -> bool {
-        let admit = |plots: usize| (plots < ground.most_plots).then_some(plots + 1);
+        let most_plots = ground.backing.allowances().plot_bytes / LINE_BYTES;
+        let admit = |plots: usize| (plots < most_plots).then_some(plots + 1);
         ground.plot_permits.take(&ground.backing)
             && self.plots.fetch_update(Relaxed, Relaxed, admit).inspect_err(|_| ground.plot_permits.give_back()).is_ok()
     }
@@ -203,8 +202,11 @@ impl Arena {
     /// The pool gives nobody more than it still has free. So a class with millions of blocks stops at half of it, and
     /// leaves room for the few blocks of other sizes that come later.
     fn admits(&self, ground: &Ground<impl Backing>, pages: &Pages, gap: &Range<usize>, weight: usize) -> bool {
+        if self.id != ArenaId::POOL {
+            return true;
+        }
+        let allowed_bytes = self.range.len().min(ground.backing.allowances().pool_bytes);
         let wanted = gap.start..self.range.end.min(gap.end + weight.min(POOL_MARGIN_BYTES));
-        self.id != ArenaId::POOL
-            || weight <= self.range.len() - pages.live_bytes() && ground.backing.cover_pool(self.range.start, wanted)
+        weight + pages.live_bytes() <= allowed_bytes && ground.backing.cover_pool(self.range.start, wanted)
     }
 }

@@ -52,6 +52,19 @@ pub enum Exhausted {
     Other(String),
 }
 
+/// How much local memory the heap may keep for each purpose. These follow the budget, so they are asked for at each use.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowances {
+    /// How much of the pool may be in use.
+    pub pool_bytes: usize,
+    /// How much freed memory the general arena keeps for reuse, before it discards the oldest.
+    pub idle_bytes: usize,
+    /// How much the lines that threads have to themselves may take in one arena, half filled as they are.
+    pub plot_bytes: usize,
+    /// How much the bitmaps of partly free spans may take. Further ones are kept in far memory.
+    pub bitmap_bytes: usize,
+}
+
 /// Objects of whole lines, which are named by their first address. Newly committed lines read as zeros.
 pub trait Backing {
     /// Makes an object, and returns its start.
@@ -106,6 +119,10 @@ pub trait Backing {
 
     /// Makes room in local memory for `bytes` more of the heap's metadata.
     fn expect_metadata(&self, bytes: usize);
+
+    /// What the budget allows now.
+    fn allowances(&self) -> Allowances;
+
     /// Whether memory that cannot be evicted has nearly filled the budget.
     fn is_budget_tight(&self) -> bool {
         false

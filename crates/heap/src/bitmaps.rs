@@ -33,7 +33,6 @@ struct FarObject {
 
 pub(crate) struct Bitmaps {
     heap: Range<usize>,
-    allowance_bytes: usize,
     /// What local bitmaps for all spans would take.
     possible_bytes: AtomicUsize,
     local_bytes: AtomicUsize,
@@ -42,15 +41,15 @@ pub(crate) struct Bitmaps {
 }
 
 impl Bitmaps {
-    pub(crate) fn new(heap: Range<usize>, allowance_bytes: usize) -> Self {
+    pub(crate) fn new(heap: Range<usize>) -> Self {
         let (possible_bytes, local_bytes, peak_local_bytes, far) = Default::default();
-        Self { heap, allowance_bytes, possible_bytes, local_bytes, peak_local_bytes, far }
+        Self { heap, possible_bytes, local_bytes, peak_local_bytes, far }
     }
 
     /// Counts a new span, and reserves room for its far bitmap if it may come to need one.
     pub(crate) fn add_span(&self, backing: &impl Backing, span: usize, words: usize) {
         let possible_bytes = self.possible_bytes.fetch_add(local_bytes(words), Relaxed) + local_bytes(words);
-        if possible_bytes > self.allowance_bytes && self.heap.contains(&span) {
+        if possible_bytes > backing.allowances().bitmap_bytes && self.heap.contains(&span) {
             self.reserve(backing, &mut self.far.lock(), self.offsets(span, words));
         }
     }
@@ -77,7 +76,7 @@ impl Bitmaps {
     /// is in the pool, or the lenders are full.
     pub(crate) fn new_far(&self, backing: &impl Backing, span: usize, words: usize) -> bool {
         let counted = if backing.is_budget_tight() { &self.possible_bytes } else { &self.local_bytes };
-        if counted.load(Relaxed) < self.allowance_bytes || !self.heap.contains(&span) {
+        if counted.load(Relaxed) < backing.allowances().bitmap_bytes || !self.heap.contains(&span) {
             return false;
         }
         let mut far = self.far.lock();
@@ -108,7 +107,7 @@ impl Bitmaps {
         let mut far = self.far.lock();
         far.was_refused = false;
         if far.bitmap_count == 0
-            && self.possible_bytes.load(Relaxed) <= self.allowance_bytes
+            && self.possible_bytes.load(Relaxed) <= backing.allowances().bitmap_bytes
             && let Some(start) = std::mem::take(&mut *far).start
         {
             backing.destroy(start);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
 use rustix_futex_sync::Mutex;
 
-use crate::{Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose, Site};
+use crate::{Allowances, Backing, Config, Exhausted, Heap, ObjectRequest, PAGE_BYTES, Purpose, Site};
 
 pub(crate) const POOL: Range<usize> = FAR_BASE - (2 << 20)..FAR_BASE;
 
@@ -24,24 +24,23 @@ pub(crate) struct State {
     words: BTreeMap<usize, u64>,
 }
 
-pub(crate) struct Fake(pub(crate) Mutex<State>);
+pub(crate) struct Fake(pub(crate) Mutex<State>, Allowances);
 
 impl Fake {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
+        Self::with_bitmaps(capacity_bytes, 16 << 10)
+    }
+
+    pub(crate) fn with_bitmaps(capacity_bytes: usize, bitmap_bytes: usize) -> Self {
         let capacity_lines = capacity_bytes / LINE_BYTES;
-        Self(Mutex::new(State { capacity_lines, next: FAR_BASE + LINE_BYTES, ..State::default() }))
+        let allowances =
+            Allowances { pool_bytes: POOL.len(), idle_bytes: LINE_BYTES, plot_bytes: 2 * LINE_BYTES, bitmap_bytes };
+        Self(Mutex::new(State { capacity_lines, next: FAR_BASE + LINE_BYTES, ..State::default() }), allowances)
     }
 }
 
 pub(crate) fn heap(capacity_bytes: usize) -> Heap<Fake> {
-    let config = Config {
-        pool: POOL,
-        far: FAR_RANGE,
-        idle_bytes: LINE_BYTES,
-        plot_bytes: 2 * LINE_BYTES,
-        bitmap_bytes: 16 << 10,
-    };
-    Heap::new(config, Fake::new(capacity_bytes)).unwrap()
+    Heap::new(Config { pool: POOL, far: FAR_RANGE }, Fake::new(capacity_bytes)).unwrap()
 }
 
 fn touched(range: &Range<usize>, unit: usize) -> Range<usize> {
@@ -89,6 +88,10 @@ impl State {
 }
 
 impl Backing for Fake {
+    fn allowances(&self) -> Allowances {
+        self.1
+    }
+
     fn create(&self, request: ObjectRequest) -> Result<usize, Exhausted> {
         let mut state = self.0.lock();
         let start = state.next.next_multiple_of(request.align_bytes);

@@ -37,7 +37,7 @@ mod spans;
 mod table;
 mod thread_cache;
 
-pub use backing::{Backing, Exhausted, ObjectRequest, Purpose, Site};
+pub use backing::{Allowances, Backing, Exhausted, ObjectRequest, Purpose, Site};
 pub use class::MIN_ALIGN_BYTES;
 pub use farside_abi::PAGE_BYTES;
 pub use heap::{Access, Claim, Config, Heap, MappingError, Request, Usage};

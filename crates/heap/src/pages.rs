@@ -39,8 +39,8 @@ pub(crate) struct Run {
 pub(crate) enum Memory {
     /// Ordinary memory, which is always there.
     Local,
-    /// A far object, which may keep this many idle lines.
-    Far { max_idle_lines: usize },
+    /// A far object, which keeps one idle line, or as many as the budget allows.
+    Far { keeps_idle_lines: bool },
 }
 
 pub(crate) struct Pages {
@@ -90,8 +90,9 @@ impl Pages {
             }
         }
         self.free.give(range);
-        if let Memory::Far { max_idle_lines } = self.memory {
-            self.discard_idle(backing, max_idle_lines);
+        if let Memory::Far { keeps_idle_lines } = self.memory {
+            let idle_bytes = if keeps_idle_lines { backing.allowances().idle_bytes } else { 0 };
+            self.discard_idle(backing, (idle_bytes / LINE_BYTES).max(1));
             if self.spare.len() > FEW_SPARE_LINES.max(2 * self.commit_lines()) {
                 self.decommit_spare(backing);
             }

@@ -172,8 +172,9 @@ mod tests {
 
     /// Local bitmaps, far ones, and local ones because the lenders are full.
     fn settings() -> [(Bitmaps, Fake); 3] {
-        [(usize::MAX, LINE_BYTES), (0, LINE_BYTES), (0, 0)]
-            .map(|(allowance_bytes, far_bytes)| (Bitmaps::new(FAR_RANGE, allowance_bytes), Fake::new(far_bytes)))
+        [(usize::MAX, LINE_BYTES), (0, LINE_BYTES), (0, 0)].map(|(allowance_bytes, far_bytes)| {
+            (Bitmaps::new(FAR_RANGE), Fake::with_bitmaps(far_bytes, allowance_bytes))
+        })
     }
 
     #[test]
@@ -202,7 +203,7 @@ mod tests {
 
     #[test]
     fn a_bitmap_is_far_although_the_lenders_have_filled_up_since_its_span_was_made() {
-        let (bitmaps, backing) = (&Bitmaps::new(FAR_RANGE, 0), &Fake::new(LINE_BYTES));
+        let (bitmaps, backing) = (&Bitmaps::new(FAR_RANGE), &Fake::with_bitmaps(LINE_BYTES, 0));
         let mut spans = Spans::new(48, 4800);
         spans.add_taken(bitmaps, backing, FAR_BASE);
         bitmaps.trim(backing);

@@ -139,13 +139,17 @@ impl SharedJobState {
         memchr::memmem::find(&mappings, NAME.as_bytes()).is_some()
     }
 
-    /// Gives this process zeros of its own in place of what it has shared.
+    /// Gives this process zeros of its own in place of what it has shared. Only the budget stays, as it is now.
     pub fn let_go(&'static self) -> io::Result<()> {
+        let budgets = [self.highest_budget_bytes(), self.budget_bytes()];
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
         // SAFETY: it is a mapping of its own, and all of it is atomics that others may change at any time.
         unsafe {
             rustix::mm::mmap_anonymous(std::ptr::from_ref(self).cast_mut().cast(), size_of::<Self>(), access, flags)
         }?;
+        for bytes in budgets {
+            self.set_budget_bytes(bytes);
+        }
         Ok(())
     }
 

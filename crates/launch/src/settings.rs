@@ -19,9 +19,7 @@ pub struct Settings {
     pub invitation: Option<crate::Invitation>,
     /// The cluster's secret; in a program of the job, only its heap's key.
     pub secret: Secret,
-    /// The bound on the peak resident size of the job's processes together, as it was when this program started.
-    pub local_memory_bytes: u64,
-    /// The most to which that bound could ever be raised.
+    /// The most to which the [budget](crate::SharedJobState::budget_bytes) could ever be raised.
     pub machine_bytes: u64,
     /// The bound on its far memory, counting one copy.
     pub far_limit_bytes: Option<u64>,

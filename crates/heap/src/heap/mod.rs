@@ -55,12 +55,6 @@ pub struct Config {
     pub pool: Range<usize>,
     /// The addresses that the [`Backing`] gives out.
     pub far: Range<usize>,
-    /// How much freed memory the general arena keeps for reuse, before it discards the oldest.
-    pub idle_bytes: usize,
-    /// How much the lines that threads have to themselves may take in one arena, half filled as they are.
-    pub plot_bytes: usize,
-    /// How much local memory the bitmaps of partly free spans may take. Further ones are kept in far memory.
-    pub bitmap_bytes: usize,
 }
 
 /// A block that is wanted.
@@ -125,19 +119,17 @@ impl<B: Backing> Heap<B> {
         let far_bytes = config.far.len();
         let general =
             reserve(&backing, far_bytes / GENERAL_ARENA_DIVISOR, Site::UNPLANNED).map_err(io::Error::other)?;
-        let max_idle_lines = (config.idle_bytes / LINE_BYTES).max(1);
         Ok(Self {
             ground: Ground {
                 backing,
                 table: Table::new(config.pool.start..config.far.end)?,
-                bitmaps: Bitmaps::new(config.far, config.bitmap_bytes),
-                most_plots: config.plot_bytes / LINE_BYTES,
+                bitmaps: Bitmaps::new(config.far),
                 plot_permits: Permits::new(MIN_PLOTS),
             },
             areas: Mutex::default(),
             far_bytes,
             pool: Arena::new(ArenaId::POOL, config.pool, Memory::Local),
-            general: Arena::new(ArenaId::GENERAL, general, Memory::Far { max_idle_lines }),
+            general: Arena::new(ArenaId::GENERAL, general, Memory::Far { keeps_idle_lines: true }),
             arena_permits: Permits::new(MIN_SITE_ARENAS),
             waste_bytes: AtomicUsize::new(0),
             objects: AtomicUsize::new(0),
@@ -497,7 +489,7 @@ impl<B: Backing> Heap<B> {
             let is_large = tag as usize <= LARGE_SITE_ARENAS;
             let divisor = if is_large { GENERAL_ARENA_DIVISOR * LARGE_SITE_ARENAS } else { SITE_ARENA_DIVISOR };
             let range = reserve(&self.ground.backing, self.far_bytes / divisor, planned.site).ok()?;
-            Some(Arena::new(ArenaId(u16::try_from(tag + 1).ok()?), range, Memory::Far { max_idle_lines: 1 }))
+            Some(Arena::new(ArenaId(u16::try_from(tag + 1).ok()?), range, Memory::Far { keeps_idle_lines: false }))
         };
         // Threads that come to a site together must not take a permit each.
         let _creating = self.plans.lock();

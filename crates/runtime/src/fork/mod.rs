@@ -375,7 +375,7 @@ fn lighten(job: &Job) {
     };
     if forks.is_wholly_inherited()
         && job.cache.space.committed_bytes() > most_bytes
-        && forks.touched_bytes() > most_bytes.max(job.budget_bytes / CROWDING_DIVISOR)
+        && forks.touched_bytes() > most_bytes.max(job.budget_bytes() / CROWDING_DIVISOR)
         && can_serve()
     {
         forks.begin_paging();

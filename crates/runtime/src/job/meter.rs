@@ -45,7 +45,7 @@ fn look(parent: &Job) -> bool {
         let _ = File::open("/proc/self/pagemap").and_then(count);
     }
     LAST.set(Some((mark, Instant::now() + SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()), counted_at)));
-    bytes > LEAST_BYTES.max(parent.budget_bytes / BUDGET_DIVISOR)
+    bytes > LEAST_BYTES.max(parent.budget_bytes() / BUDGET_DIVISOR)
 }
 
 /// A figure that rises with each page that is copied or filled.

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use farside_abi::{FAR_BASE, FAR_RANGE, LINE_BYTES};
-use farside_cache::{Cache, MAX_POOL_BYTES, MIN_BUDGET_BYTES};
+use farside_cache::{Cache, MAX_POOL_BYTES};
 use farside_heap::{Exhausted, Heap};
 use farside_launch::{Feed, Settings, SharedJobState};
 use farside_shelter::Latest;
@@ -31,6 +31,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::c_library::glibc::{post, say};
 use crate::state::backing::FarMemory;
+use crate::state::heap_budget::HeapBudget;
 use crate::state::mode::{HEAP, Mode};
 use crate::state::thread::Thread;
 pub(crate) use growth::{
@@ -43,15 +44,6 @@ use reporting::Reporter;
 pub(crate) use reporting::{abandon, finish, finish_early, resume_reports, say_goodbye};
 use stats::Timeline;
 
-/// The pool of small, always local blocks has this fraction of the budget, in whole multiples of its unit.
-const POOL_DIVISOR: usize = 32;
-const POOL_UNIT_BYTES: usize = 512 << 10;
-/// The heap keeps this fraction of the budget, freed but not discarded, for reuse.
-const IDLE_DIVISOR: usize = 32;
-/// Each thread's plot is a line that stays in use while it fills.
-const PLOT_DIVISOR: usize = 16;
-/// The heap's bitmaps may take this fraction of the budget. At 8% local, that is all that they can ever need.
-const BITMAP_DIVISOR: usize = 8;
 const FORKS_DIVISOR: usize = 4;
 /// The heap gives idle lines back, this often: lenders reclaim whole slabs, so one idle line may hold many.
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
@@ -60,7 +52,6 @@ const REFUSAL_QUIET_SECONDS: u64 = 10;
 
 pub(crate) struct Job {
     pub(crate) cache: &'static Cache,
-    pub(crate) budget_bytes: usize,
     pub(crate) place: Place,
     /// The ancestor whose heap a worker has inherited.
     pub(crate) older: Option<&'static Job>,
@@ -87,12 +78,21 @@ pub(crate) struct Hooks {
 }
 
 impl Job {
+    /// The whole job's budget, as it is now. Ask at each use, as it moves.
+    pub(crate) fn budget_bytes(&self) -> usize {
+        usize::try_from(self.place.job_state.budget_bytes()).unwrap_or(usize::MAX)
+    }
+
+    /// The highest that it has been. Refusals go by this, so that lowering a budget makes no call of the program's fail.
+    pub(crate) fn highest_budget_bytes(&self) -> usize {
+        usize::try_from(self.place.job_state.highest_budget_bytes()).unwrap_or(usize::MAX)
+    }
+
     /// How much of this heap its forked children may keep local by inheriting it, and as much by reading it. Workers need the rest for theirs.
     pub(crate) fn bytes_for_forks(&self) -> usize {
         let may_have_workers = self.place.job_state.has_had_workers.load(Relaxed)
             || self.place.has_far_children && !self.has_forked.load(Relaxed);
-        let budget_bytes = usize::try_from(self.place.job_state.budget_bytes()).unwrap_or(usize::MAX);
-        budget_bytes.max(MIN_BUDGET_BYTES) / if may_have_workers { FORKS_DIVISOR } else { 1 }
+        self.budget_bytes() / if may_have_workers { FORKS_DIVISOR } else { 1 }
     }
 
     /// How many heaps it has inherited.
@@ -123,7 +123,6 @@ pub(crate) fn start(
         has_far_children,
         invitation,
         secret,
-        local_memory_bytes,
         machine_bytes,
         far_limit_bytes,
         has_reservation,
@@ -137,7 +136,7 @@ pub(crate) fn start(
         members,
         whole,
     } = settings;
-    let budget_bytes = usize::try_from(local_memory_bytes)?;
+    let budget_bytes = usize::try_from(job_state.budget_bytes())?;
     farside_cache::check(budget_bytes)?;
     crate::state::local_heap::fit_to(budget_bytes);
 
@@ -186,10 +185,9 @@ pub(crate) fn start(
     dormancy::release_addresses();
     let cache = Cache::start(config, Arc::clone(&store))?;
 
-    // What cannot be given back is sized for an even share among the processes that there are.
-    let even_bytes = (budget_bytes / (slot + 1)).max(MIN_BUDGET_BYTES);
+    let heap_budget = HeapBudget { job_state, processes: slot + 1 };
     let far = cache.addresses();
-    let pool = if older.is_some() { far.start..far.start } else { map_pool(even_bytes)? };
+    let pool = if older.is_some() { far.start..far.start } else { map_pool(heap_budget.allowances().pool_bytes)? };
     let config = farside_sections::Config {
         prefetch: !without.prefetch,
         fields: !without.fields,
@@ -201,14 +199,8 @@ pub(crate) fn start(
     if older.is_none() {
         farside_sections::start(cache, config);
     }
-    let config = farside_heap::Config {
-        pool,
-        far,
-        idle_bytes: even_bytes / IDLE_DIVISOR,
-        plot_bytes: even_bytes / PLOT_DIVISOR,
-        bitmap_bytes: budget_bytes / BITMAP_DIVISOR,
-    };
-    let heap = Heap::new(config, FarMemory::new(cache, crate::c_library::limits::most_bytes_now, HEAP.get()))?;
+    let backing = FarMemory::new(cache, heap_budget, crate::c_library::limits::most_bytes_now, HEAP.get());
+    let heap = Heap::new(farside_heap::Config { pool, far }, backing)?;
     let heap = HEAP.set(heap);
     std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
         loop {
@@ -222,7 +214,6 @@ pub(crate) fn start(
         older,
         start_worker,
         cache,
-        budget_bytes,
         place,
         store,
         has_forked: AtomicBool::new(false),
@@ -270,8 +261,7 @@ pub(crate) fn check_addresses() -> Result<(), String> {
 }
 
 /// The pool lies just below the far range, so that one table covers both.
-fn map_pool(budget_bytes: usize) -> Result<Range<usize>, String> {
-    let bytes = (budget_bytes / POOL_DIVISOR).next_multiple_of(POOL_UNIT_BYTES).min(MAX_POOL_BYTES);
+fn map_pool(bytes: usize) -> Result<Range<usize>, String> {
     let start = ptr::without_provenance_mut(FAR_BASE - bytes);
     let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
     // SAFETY: it replaces nothing.

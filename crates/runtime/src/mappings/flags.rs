@@ -51,7 +51,7 @@ pub(crate) fn admit_local(call: &Call) -> Result<(), c_int> {
         return Ok(());
     }
     let taken_bytes: usize = local_ranges::all().iter().filter(|it| low.contains(&it.start)).map(|it| it.len()).sum();
-    if JOB.get().is_some_and(|job| taken_bytes.saturating_add(call.arguments[1]) > job.budget_bytes) {
+    if JOB.get().is_some_and(|job| taken_bytes.saturating_add(call.arguments[1]) > job.highest_budget_bytes()) {
         let why = "such memory is local, and this much does not fit in --local-memory";
         return Err(refuse("an mmap with MAP_32BIT", why, libc::ENOMEM));
     }

@@ -14,7 +14,7 @@ use rangemap::RangeMap;
 use rustix_futex_sync::Mutex;
 
 use super::far::refuse;
-use crate::job::JOB;
+use crate::job::{JOB, Job};
 
 /// This fraction of the budget may be writable.
 const BUDGET_DIVISOR: usize = 8;
@@ -53,7 +53,7 @@ pub(super) fn admit(call: &Call) -> Result<(), c_int> {
         let closed = parts.overlapping(&pages).filter(|(_, was_open)| !**was_open);
         let opened: Vec<_> = closed.map(|(part, _)| part.start.max(pages.start)..part.end.min(pages.end)).collect();
         let open = parts.iter().filter(|(_, was_open)| **was_open).map(|(part, _)| part).chain(&opened);
-        if open.map(Range::len).sum::<usize>() > JOB.get().map_or(0, |job| job.budget_bytes) / BUDGET_DIVISOR {
+        if open.map(Range::len).sum::<usize>() > JOB.get().map_or(0, Job::highest_budget_bytes) / BUDGET_DIVISOR {
             let why = "it is local, as the lenders had no room for all of it. Reserve addresses with PROT_NONE instead";
             return Err(refuse("to make more of a vast read-only mapping writable", why, libc::ENOMEM));
         }

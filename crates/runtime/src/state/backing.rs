@@ -6,11 +6,14 @@ use std::ptr;
 
 use farside_abi::LINE_BYTES;
 use farside_cache::{AllocError, Cache, Change, Home, Intent, Object, ObjectSpec};
-use farside_heap::{Backing, Exhausted, Heap, ObjectRequest, Purpose, Site};
+use farside_heap::{Allowances, Backing, Exhausted, Heap, ObjectRequest, Purpose, Site};
 use rustix_futex_sync::Mutex;
+
+use super::heap_budget::HeapBudget;
 
 pub(crate) struct FarMemory {
     pub(crate) cache: &'static Cache,
+    budget: HeapBudget,
     /// The program's own limit on its memory.
     most_bytes: fn() -> Option<u64>,
     /// The heap that this process has inherited.
@@ -22,10 +25,11 @@ pub(crate) struct FarMemory {
 impl FarMemory {
     pub(crate) fn new(
         cache: &'static Cache,
+        budget: HeapBudget,
         most_bytes: fn() -> Option<u64>,
         older: Option<&'static Heap<Self>>,
     ) -> Self {
-        Self { cache, most_bytes, older, objects: Mutex::default() }
+        Self { cache, budget, most_bytes, older, objects: Mutex::default() }
     }
 
     /// Fails if the heap would pass the program's own limit on its memory, once it has `more_bytes`.
@@ -237,6 +241,10 @@ impl Backing for FarMemory {
         let first = ptr::with_exposed_provenance_mut::<u64>(range.start);
         // SAFETY: the words are committed and aligned, the program does not know them, and the heap has one user of them.
         work(unsafe { std::slice::from_raw_parts_mut(first, range.len() / size_of::<u64>()) })
+    }
+
+    fn allowances(&self) -> Allowances {
+        self.budget.allowances()
     }
 
     fn is_budget_tight(&self) -> bool {

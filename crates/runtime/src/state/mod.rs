@@ -2,6 +2,7 @@
 
 pub(crate) mod backing;
 pub(crate) mod growth;
+pub(crate) mod heap_budget;
 pub(crate) mod hook_backlog;
 pub(crate) mod local_heap;
 pub(crate) mod mode;

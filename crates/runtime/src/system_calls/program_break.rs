@@ -48,7 +48,8 @@ fn far_break() -> Option<Result<usize, c_int>> {
         return Some(Err(libc::ENOMEM));
     }
     if !is_reserved {
-        let bytes = job.budget_bytes.saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MAX_BYTES);
+        let bytes =
+            job.highest_budget_bytes().saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MAX_BYTES);
         let reserved = thread.inside(|| mappings::map(thread.tag.get(), bytes, libc::PROT_NONE));
         let Ok(start) = reserved else { return Some(reserved) };
         [(&START, start), (&END, start + bytes), (&BREAK, start)]

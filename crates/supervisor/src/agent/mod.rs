@@ -431,7 +431,7 @@ impl Agent {
         self.freer.wait();
         if *is_budget_pending {
             let bytes = Budget::Auto.bytes()?;
-            (settings.local_memory_bytes, record.local_memory_bytes) = (bytes, bytes);
+            record.local_memory_bytes = bytes;
             listing.edit(|record| record.local_memory_bytes = bytes);
         }
         if self.metrics.as_ref().is_some_and(|port| port.is_awaited) {

@@ -292,6 +292,7 @@ impl Guardian {
         let began = Instant::now();
         if began >= self.narrowing_due {
             self.narrow_snapshots();
+            self.fit_windows();
             self.narrowing_due = began + PAUSE_FACTOR * began.elapsed();
         }
         self.follow_ending();

@@ -48,10 +48,10 @@ impl Snapshot {
         self.present.gaps(range).next().is_none()
     }
 
-    /// Puts bytes in the window, after cutting out the oldest until it holds at most `most_bytes`. Says whether that worked.
-    pub fn put(&mut self, range: &Range<usize>, bytes: &[u8], most_bytes: usize) -> bool {
-        let Some(window) = &self.window else { return false };
-        while self.present_bytes + bytes.len() > most_bytes
+    /// Cuts the oldest bytes out of the window, until it holds at most `most_bytes`.
+    pub fn trim_window(&mut self, most_bytes: usize) {
+        let Some(window) = &self.window else { return };
+        while self.present_bytes > most_bytes
             && let Some(oldest) = self.arrivals.pop_front()
         {
             // If this fails, the pages only stay.
@@ -59,6 +59,12 @@ impl Snapshot {
             self.present_bytes -= oldest.len();
             self.present.remove(oldest);
         }
+    }
+
+    /// Puts bytes in the window, which then holds at most `most_bytes`. Says whether that worked.
+    pub fn put(&mut self, range: &Range<usize>, bytes: &[u8], most_bytes: usize) -> bool {
+        self.trim_window(most_bytes.saturating_sub(bytes.len()));
+        let Some(window) = &self.window else { return false };
         for gap in self.present.gaps(range).collect::<Vec<_>>() {
             let part = &bytes[gap.start - range.start..gap.end - range.start];
             let written = window.with(|window| rustix::io::pwrite(window, part, (gap.start - FAR_BASE) as u64));

@@ -265,7 +265,7 @@ impl Locals {
     }
 
     /// Starts the thread that measures them.
-    pub fn watch(self: Arc<Self>, job_state: &'static SharedJobState, budget_bytes: u64) {
+    pub fn watch(self: Arc<Self>, job_state: &'static SharedJobState) {
         let (mut before, mut named, mut pause) = (BTreeMap::<_, [_; 2]>::new(), BTreeSet::new(), SHORTEST_PAUSE);
         std::thread::spawn(move || {
             loop {
@@ -292,7 +292,8 @@ impl Locals {
                 self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
                 *self.counted.lock().unwrap_or_else(PoisonError::into_inner) = lasting().map(|(&pid, _)| pid).collect();
                 self.further_bytes.store(self.bytes().saturating_sub(lent_bytes), Relaxed);
-                for (pid, bytes) in lasting().filter(|it| it.1 > SMALL_BYTES.max(budget_bytes / LARGE_DIVISOR)) {
+                let large_bytes = SMALL_BYTES.max(job_state.budget_bytes() / LARGE_DIVISOR);
+                for (pid, bytes) in lasting().filter(|it| it.1 > large_bytes) {
                     let name = std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
                     if named.insert(name.clone()) {
                         self.audience.say_or_print(format!(

@@ -127,7 +127,7 @@ impl Tree {
     ) -> Result<Self> {
         let job_state = SharedJobState::map(&job_state_file)?;
         door.iter().for_each(|door| resume_on_news(&door.listener));
-        Arc::clone(&locals).watch(job_state, settings.local_memory_bytes);
+        Arc::clone(&locals).watch(job_state);
         let census = Census::new(job_state);
         if settings.has_far_children {
             Arc::clone(&census).watch(Arc::clone(&locals), audience.clone());
@@ -400,9 +400,8 @@ impl Tree {
         slot.heap.store(self.heaps, SeqCst);
         slot.guardian.store(guardians_id, SeqCst);
         slot.is_far.store(index == FIRST_SLOT, SeqCst);
-        let (whole, local_memory_bytes) = (self.audience.whole(), self.job_state.budget_bytes());
-        let settings =
-            Settings { job: heap, slot: index, secret, members, whole, local_memory_bytes, ..self.settings.clone() };
+        let whole = self.audience.whole();
+        let settings = Settings { job: heap, slot: index, secret, members, whole, ..self.settings.clone() };
         // If this fails, the process is about to end.
         let _ = farside_launch::send_admission(&link, &settings, self.port.as_ref(), &self.job_state_file, guardian);
         // Only now: a program whose answer is cut short must see its link close.
