@@ -27,7 +27,7 @@ All but the last were rejected on paper.
   The freeze is made inside glibc's `_Fork`, after all of the library's locks have been taken, as a thread that holds one may need an eviction. It replaced the spans of the fork's clock, and the copies of pages that a fork had missed.
 - **Before a place changes** the keeper copies the line, as before, and now sends the new place. The guardian hears its socket out after each read, and reads again if the place has moved. The parent waits for no answer.
 - **Copies move** by the parent or by caretakers. The guardian [looks for them](../crates/supervisor/src/guardian/copies.rs) only when a read fails, by asking each lender for its stock. A child's sync asks the same, and counts hosts.
-- **After the parent** its heap is an [estate](../crates/launch/src/orphaned_heaps.rs): the job lasts, and the guardian frees each slab that no snapshot needs.
+- **After the parent** its heap is an [estate](../crates/launch/src/orphaned_heaps.rs): the job lasts, and the guardian frees each slab that no snapshot needs. It has since become [that heap's owner](orphaned-heaps-have-an-owner.md).
 - **The child's side** is as it was: a userfaultfd, a window, and no thread or key.
 
 ## Wrong guesses

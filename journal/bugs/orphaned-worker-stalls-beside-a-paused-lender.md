@@ -1,6 +1,6 @@
 # A forked worker whose parent has exited all but stops beside one paused lender
 
-**Status:** open. Its reproducer is `tests/bugs/orphaned-worker-stalls-beside-a-paused-lender`.
+**Status:** mended. Its reproducer is `tests/bugs/orphaned-worker-stalls-beside-a-paused-lender`.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,6 @@
 
 **Cause.** *By reading.* Each narrowing sets `is_untrimmed` (crates/supervisor/src/guardian/heap.rs:204), so parents.rs:131 starts another trim, up to one a tick, however many are under way. Each visits every lender ever known, twice, one trim at a time (copies.rs:164,244), and waits for the silent one. They fill all 16 readers, and the job's page reads queue behind them (readers.rs:52).
 
-**A fix of the kind.** One trim at a time for each heap, off the threads that serve faults.
+**Fix.** The heap's [owner](../orphaned-heaps-have-an-owner.md) frees slabs on its own thread, one trim at a time, and waits for no lender that it suspects. The pass takes 4 s.
 
-**At 902e5cdf.** Does not show: 3 s.
+**Test.** The reproducer, which `tests/bugs/check long` runs. It compares times, so it is no ordinary test.

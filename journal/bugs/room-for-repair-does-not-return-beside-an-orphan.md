@@ -1,6 +1,6 @@
 # Once a forked child's parent has gone, the room for its repair does not return
 
-**Status:** open. Its reproducer is `tests/bugs/room-for-repair-does-not-return-beside-an-orphan`.
+**Status:** mended. Its reproducer is `tests/bugs/room-for-repair-does-not-return-beside-an-orphan`.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,6 @@
 
 **Cause** (*inferred*). An orphaned heap has no coordinator, and its caretakers move no copy for a standby's sake (`crates/lender/src/caretaker/slab.rs`).
 
-**A fix of the kind.** Let the guardian direct an orphaned heap as its process did. That would also mend `orphans-copies-stay-in-one-rack` and the open `orphans-sync-fails-beside-one-unreachable-lender`.
+**Fix.** The heap has [an owner](../orphaned-heaps-have-an-owner.md), which makes room and helps other jobs to, as its process did.
 
-**At 902e5cdf.** Not tried.
+**Test.** The reproducer, which `tests/bugs/check long` runs; the simulator's story `orphaned`; and `an_orphaned_heap_is_repaired_and_given_standbys_without_the_caretakers` in `orphans.rs`.

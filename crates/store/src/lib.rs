@@ -42,11 +42,11 @@ use std::sync::atomic::Ordering;
 pub use channel::Channel;
 pub use control::waking;
 use control::{Control, Order};
+use farside_wire::Whereabouts;
 pub use farside_wire::{
     Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, Outlook,
     SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
 };
-use farside_wire::{Holder, Whereabouts};
 pub use in_flight::{LANE_WRITE_BYTES, SocketShare};
 pub use pool::{MAX_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
 pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
@@ -134,6 +134,19 @@ impl Store {
         self.control.shared.post(Order::Release(slabs.to_vec()));
     }
 
+    /// Waits until the lenders that answer have freed all that has been released.
+    pub fn flush(&self) {
+        self.control.shared.await_lenders(Order::Flush);
+    }
+
+    /// Takes over a heap of an earlier [generation](Config::generation), whose owner has gone, and frees all but these of its slabs.
+    ///
+    /// Call it once, when the members have been set. The slabs then have their [handles](Slab::of), and are looked after like any others.
+    /// Only those of their bytes can be read which have not changed since the whereabouts were taken. Nothing can be written or reserved.
+    pub fn adopt(&self, slabs: Vec<Whereabouts>) {
+        self.control.shared.await_lenders(|ticket| Order::Adopt(ticket, slabs));
+    }
+
     /// Waits until the writes that have completed would outlive the loss of any one lender.
     ///
     /// Each was on two lenders when it completed, but one of those may have been lost since, noticed or not. So this waits for
@@ -180,11 +193,7 @@ impl Store {
 
     /// How another process can read what the slab holds now. `None` if it has been released.
     pub fn whereabouts(&self, slab: Slab) -> Option<Whereabouts> {
-        let tables = self.control.shared.view.read();
-        let route = tables.routes.get(slab.index())?.as_ref()?;
-        let contacts = route.copies.iter().map(|copy| tables.contacts[copy.index()]);
-        let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
-        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.version.get(), copies })
+        self.control.shared.view.read().whereabouts(slab)
     }
 
     /// Whether no lender that holds the slab answered when it was last asked.

@@ -28,6 +28,9 @@ pub const PIECE_BYTES: usize = PADDING_BYTES;
 /// A carried copy has this many pieces on their way.
 pub const CARRIED_PIECES: u32 = 16;
 
+/// Each owner of a heap numbers its sessions from another multiple of this. To a new owner, all that a lender has of the heap is [`News`].
+pub const SESSIONS_PER_GENERATION: u64 = 1 << 40;
+
 /// The most entries in one [`Outcome::News`].
 pub const MAX_NEWS: usize = 1024;
 

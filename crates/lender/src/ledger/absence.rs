@@ -246,6 +246,21 @@ impl<M> Ledger<M> {
         None
     }
 
+    /// The heap has a new owner, who has to be told of everything. It would never hear of the end of a pull that the old one ordered.
+    pub(super) fn hand_over(&mut self, heap: JobId) {
+        let Some(account) = self.accounts.get_mut(&heap) else { return };
+        account.finds_slow = false;
+        account.shares.clear();
+        for &slab in account.copies.keys().chain(account.promises.keys().map(|(slab, _)| slab)) {
+            account.absence.note(slab);
+        }
+        let half_made = account.copies.iter().filter(|(_, copy)| copy.is_half_made());
+        for slab in Vec::from_iter(half_made.map(|(&slab, _)| slab)) {
+            self.discard(heap, slab);
+        }
+        self.recount_hold(heap);
+    }
+
     /// The job has to be told what there is of this slab.
     pub(super) fn note(&mut self, job: JobId, slab: SlabId) {
         self.accounts.entry(job).and_modify(|account| account.absence.note(slab));

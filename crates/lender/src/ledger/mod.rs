@@ -19,7 +19,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering}
 use std::time::Duration;
 
 use absence::Absence;
-use farside_wire::control::{Answer, Books, Claim, Command, Help, Outcome, Piece, Place, Pull, Room};
+use farside_wire::control::{
+    Answer, Books, Claim, Command, Help, Outcome, Piece, Place, Pull, Room, SESSIONS_PER_GENERATION,
+};
 use farside_wire::data::Status;
 use farside_wire::{Epoch, JobId, LenderId, Member, SharedVersion, SlabId, Version, is_slab_size};
 use parking_lot::{Mutex, MutexGuard};
@@ -369,7 +371,11 @@ impl<M> Ledger<M> {
         let account = self.accounts.entry(job).or_insert(new);
         account.has_let_go &= session <= account.session;
         account.counts_on_lock &= session <= account.session;
+        let has_new_owner = session / SESSIONS_PER_GENERATION > account.session / SESSIONS_PER_GENERATION;
         account.session = account.session.max(session);
+        if has_new_owner {
+            self.hand_over(job);
+        }
         true
     }
 

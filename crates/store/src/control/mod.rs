@@ -46,6 +46,8 @@ pub(crate) enum Order {
     Reserve(u64, Vec<u64>, Placement),
     ReserveSpare(u64, Vec<u64>, Placement),
     Sync(u64),
+    Adopt(u64, Vec<farside_wire::Whereabouts>),
+    Flush(u64),
     Release(Vec<Slab>),
     Notice(Notice),
     Stop,
@@ -145,6 +147,11 @@ impl Shared {
 
     pub fn sync(&self) -> Result<(), Unreachable> {
         self.ask(Order::Sync, |desk| &mut desk.syncs)
+    }
+
+    /// Posts an order that is answered as a sync is, but cannot fail.
+    pub fn await_lenders(&self, order: impl FnOnce(u64) -> Order) {
+        self.ask(order, |desk| &mut desk.syncs).expect("silent lenders are not waited for");
     }
 
     /// It takes no lock and allocates nothing: a crash may have interrupted this thread anywhere.
@@ -343,6 +350,8 @@ impl Driver {
                     Order::Reserve(ticket, sizes, at) => self.coordinator.handle_reserve(ticket, &sizes, at),
                     Order::ReserveSpare(ticket, sizes, at) => self.coordinator.handle_reserve_spare(ticket, &sizes, at),
                     Order::Sync(ticket) => self.coordinator.handle_sync(ticket),
+                    Order::Adopt(ticket, slabs) => self.coordinator.handle_adopt(ticket, slabs),
+                    Order::Flush(ticket) => self.coordinator.handle_flush(ticket),
                     Order::Release(slabs) => slabs.into_iter().for_each(|slab| self.coordinator.handle_release(slab)),
                     Order::Notice(notice) => self.coordinator.handle_notice(notice),
                     Order::Stop => return,

@@ -9,6 +9,8 @@ use farside_wire::{JobId, Member, Secret};
 pub struct Config {
     /// The owner of every slab that this store reserves.
     pub job: JobId,
+    /// How many owners the heap has had before. Unless that is 0, the store is only for [adopting](crate::Store::adopt) it.
+    pub generation: u16,
     /// The cluster's secret.
     pub secret: Secret,
     /// How long a request waits for a slab that cannot serve it.
@@ -63,6 +65,7 @@ impl Config {
     pub fn new(job: JobId, secret: Secret) -> Self {
         Self {
             job,
+            generation: 0,
             secret,
             unreachable_timeout: Duration::from_secs(60),
             awaits_second_host: false,

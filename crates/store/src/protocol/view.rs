@@ -6,7 +6,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::{Epoch, LenderId, Risks, SharedVersion, SlabId};
+use farside_wire::{Epoch, Holder, LenderId, Risks, SharedVersion, SlabId, Whereabouts};
 
 use super::outcome::Unreachable;
 
@@ -32,8 +32,9 @@ impl Slab {
         id
     }
 
+    /// The handle of the slab with this id.
     #[expect(clippy::cast_possible_truncation, reason = "the handle is in the id's low half")]
-    pub(crate) fn of(id: SlabId) -> Self {
+    pub fn of(id: SlabId) -> Self {
         Self(id.0 as u32 % (1 << SlabId::HANDLE_BITS))
     }
 }
@@ -127,6 +128,13 @@ impl Tables {
         let lenders = blamed.map(|contact| contact.address).collect();
         let is_replaceable = route.writing == Writing::Replaceable;
         Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room, is_replaceable }
+    }
+
+    pub fn whereabouts(&self, slab: Slab) -> Option<Whereabouts> {
+        let route = self.routes.get(slab.index())?.as_ref()?;
+        let contacts = route.copies.iter().map(|copy| self.contacts[copy.index()]);
+        let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
+        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.version.get(), copies })
     }
 
     pub fn under_replicated_bytes(&self) -> u64 {

@@ -32,6 +32,7 @@ pub struct Control {
     pub coordinator: Coordinator,
     pub thread: Thread,
     pub notices: Vec<Notice>,
+    pub is_dead: bool,
     sessions: BTreeMap<Peer, Session>,
     /// The connections of the knocks that are under way.
     knocks: Vec<(Peer, u64)>,
@@ -44,8 +45,18 @@ impl Control {
             coordinator: Coordinator::new(Arc::clone(view), config, seed),
             thread,
             notices,
+            is_dead: false,
             sessions,
             knocks: Vec::new(),
+        }
+    }
+
+    /// Its process has gone. What it has sent may still arrive.
+    pub fn die(&mut self, network: &mut Network) {
+        self.is_dead = true;
+        let sessions = std::mem::take(&mut self.sessions).into_values().map(|session| session.connection);
+        for connection in sessions.chain(self.knocks.drain(..).map(|(_, connection)| connection)) {
+            network.abandon(connection);
         }
     }
 

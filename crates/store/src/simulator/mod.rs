@@ -127,6 +127,13 @@ fn a_lender_that_is_resumed_from_a_snapshot_is_never_believed() {
     assert!(tally.contains_key("writes were lost") && tally.contains_key("crash under load"), "{tally:#?}");
 }
 
+#[test]
+fn an_orphaned_heap_is_repaired_parted_and_given_standbys_by_its_new_owner() {
+    let tally = run_each(0..150, |seed| World::new(seed).run_orphaned(seed));
+    assert!(tally.contains_key("adopted a copy that had moved"), "{tally:#?}");
+    run_each(150..200, |seed| World::new(seed).in_racks().run_orphaned(seed));
+}
+
 /// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md.
 #[test]
 #[should_panic(expected = "failed, of")]
@@ -449,6 +456,7 @@ const STORIES: &[Story] = &[
     ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
     ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
     ("data: resumed lender", |seed| World::new(seed).run_with_a_resumed_lender()),
+    ("data: orphaned", |seed| World::new(seed).run_orphaned(seed)),
     ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
     ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
     ("capacity: plain", |seed| untallied(seed, capacity::run)),

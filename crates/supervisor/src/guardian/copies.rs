@@ -1,23 +1,26 @@
 //! Finds and reads the copies of a heap's slabs, whether its process runs, is stopped or has gone.
 //!
-//! That process moves the copies while it runs, and the lenders' caretakers do while it is silent. Neither says so here. When the
-//! known lenders fail, all are asked for their stock, and any complete copy is good that is no older than the slab's floor and its version.
+//! That process moves the copies while it runs, and the lenders' caretakers do while it is silent. Neither says so here, as its later [owner](super::owner) does.
+//! When the known lenders fail, all are asked for their stock, and any complete copy is good that is no older than the slab's floor and its version.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use farside_launch::Enquiry;
 use farside_lender::caretaker::{Held, RepairRequest, Stock, Task};
 use farside_lender::{Reader, list_members, visit};
-use farside_store::Unreachable;
-use farside_wire::{Holder, JobId, LenderId, Secret, SlabId, Whereabouts};
+use farside_store::{Slab, Store, Unreachable};
+use farside_wire::{Holder, JobId, LenderId, Member, Secret, SlabId, Whereabouts};
 use parking_lot::Mutex;
 
 /// A thread keeps so many connections.
 const MAX_CONNECTIONS: usize = 64;
 
+/// A slab, and an offset in it.
+pub(crate) type Place = (SlabId, u32);
 pub(crate) type Connections = HashMap<(JobId, LenderId), Reader>;
 
 pub(crate) struct Copies {
@@ -34,6 +37,9 @@ pub(crate) struct Copies {
 struct Known {
     slabs: BTreeMap<SlabId, Whereabouts>,
     lenders: HashMap<LenderId, Lender>,
+    members: Option<Vec<Member>>,
+    /// Once the heap's process has gone.
+    owner: Option<Arc<Store>>,
     /// The most that has been seen to arrive for each copy of the heap, whether or not a child needs that slab. One repair may wait
     /// behind another. Their sum never falls, and a repair that keeps failing adds to it only once.
     arrived_bytes: HashMap<(LenderId, SlabId), u64>,
@@ -79,6 +85,29 @@ impl Copies {
         known.slabs.values().map(|slab| slab.bytes).sum()
     }
 
+    pub fn all_whereabouts(&self) -> Vec<Whereabouts> {
+        self.known.lock().slabs.values().cloned().collect()
+    }
+
+    /// Names the store that knows where the copies are from now on.
+    pub fn set_owner(&self, store: Option<Arc<Store>>) {
+        self.known.lock().owner = store;
+    }
+
+    /// Adds the copies that the heap's owner has made or found.
+    fn learn_from_owner(&self, slab: SlabId) {
+        let mut known = self.known.lock();
+        let Some(latest) = known.owner.as_ref().and_then(|store| store.whereabouts(Slab::of(slab))) else { return };
+        for holder in latest.copies {
+            known.lender(holder.lender, holder.address);
+            if let Some(Whereabouts { copies, .. }) = known.slabs.get_mut(&slab)
+                && copies.iter().all(|old| old.lender != holder.lender)
+            {
+                copies.push(holder);
+            }
+        }
+    }
+
     /// Whether the job has woken since the members were last listed. The copies may then be on lenders that nobody has named.
     pub fn awaits_list(&self) -> bool {
         self.known.lock().listed_after != self.enquiry.wakings()
@@ -89,13 +118,14 @@ impl Copies {
     /// `received_bytes` is raised to the most that came of a reply which then stopped.
     pub fn read(
         &self,
-        (slab, offset): (SlabId, u32),
+        (slab, offset): Place,
         into: &mut [u8],
         received_bytes: &mut usize,
         connections: &mut Connections,
         patience: Duration,
     ) -> Result<(), Unreachable> {
         let mut serves = |holder| self.read_at(holder, (slab, offset), into, received_bytes, connections, patience);
+        self.learn_from_owner(slab);
         let holders = self.holders(slab);
         if holders.iter().copied().any(&mut serves) {
             return Ok(());
@@ -122,7 +152,7 @@ impl Copies {
     fn read_at(
         &self,
         holder: Holder,
-        (slab, offset): (SlabId, u32),
+        (slab, offset): Place,
         into: &mut [u8],
         received_bytes: &mut usize,
         connections: &mut Connections,
@@ -181,16 +211,6 @@ impl Copies {
         known.completed_bytes + known.arrived_bytes.values().sum::<u64>()
     }
 
-    /// Frees all of the heap's slabs but these. Its process must have gone. A lender that is away hears of it from the others.
-    pub fn release_all_but(&self, slabs: &BTreeSet<SlabId>, patience: Duration) {
-        let bounds = Vec::from_iter([0].into_iter().chain(slabs.iter().map(|slab| slab.serial())).chain([u64::MAX]));
-        let runs = bounds.windows(2).map(|it| (it[0] + 1, it[1])).filter(|(start, end)| start < end);
-        let repair_requests =
-            Vec::from_iter(runs.map(|(start, end)| RepairRequest { job: self.heap, task: Task::Release(start, end) }));
-        self.meet_members(|_, _| true, patience);
-        self.ask(|_, _| true, |lender, address| visit(lender, address, &self.secret, &repair_requests, patience));
-    }
-
     /// Keeps up with the members, lest all that are known have gone when a copy is sought. It asks one, if that knows.
     pub fn follow_members(&self, patience: Duration) {
         let rank = |lender: &Lender| (lender.failed_at, lender.lacks_list);
@@ -200,14 +220,9 @@ impl Copies {
         }
     }
 
-    /// Reads a little, so that two lenders with copies have a connection. A job that has neither that nor a lease passes for dead.
-    pub fn stay_connected(&self, connections: &mut Connections, patience: Duration) {
-        let first = self.known.lock().slabs.values().next().map(|slab| (slab.id, slab.copies.clone()));
-        let Some((slab, mut holders)) = first else { return };
-        holders.retain(|&holder| self.read_at(holder, (slab, 0), &mut [0; 64], &mut 0, connections, patience));
-        if holders.len() < 2 {
-            self.take_stock(|_, _| true, patience);
-        }
+    /// The latest list that a lender has given.
+    pub fn members(&self) -> Option<Vec<Member>> {
+        self.known.lock().members.clone()
     }
 
     /// Learns of the lenders that the chosen ones list, and says whether any has a current list. If not, the job's fallback reads the directory.
@@ -219,6 +234,9 @@ impl Copies {
         for (asked, address, (found, list, is_current)) in answers {
             known.lender(asked, address).failed_at = (found != asked).then(Instant::now);
             known.lender(found, address).lacks_list = !is_current;
+            if !list.is_empty() && (is_current || !has_list) {
+                known.members = Some(list.clone());
+            }
             has_list |= is_current;
             members.extend(list);
         }

@@ -15,16 +15,18 @@ use farside_shelter::Kept;
 use farside_wire::{SlabId, StoredLine};
 use rangemap::RangeSet;
 
-use super::copies::Copies;
-
-/// A slab, and an offset in it.
-pub(crate) type Place = (SlabId, u32);
+use super::copies::{Copies, Place};
+use super::owner::Owner;
 
 pub(crate) struct Heap {
     pub number: u32,
     pub copies: Arc<Copies>,
     /// `None` once the process has closed its end, as by `exec` or by its death.
     pub socket: Option<Kept>,
+    /// Once the process has gone, if snapshots outlast it.
+    pub owner: Option<Owner>,
+    /// The owner is freeing slabs.
+    pub is_being_trimmed: bool,
     /// What it has on the lenders, once it has been trimmed after that.
     pub left_bytes: u64,
     /// It may have slabs that no snapshot needs.
@@ -60,6 +62,8 @@ impl Heap {
             number,
             copies,
             socket,
+            owner: None,
+            is_being_trimmed: false,
             left_bytes,
             is_untrimmed: true,
             followed_at: Some(Instant::now()),

@@ -2,7 +2,7 @@
 //!
 //! Before a process forks, it tells the guardian where the lenders hold each line of its heap. The guardian reads those places
 //! itself. So a child does not need its parent, which may be stopped, killed or replaced at any moment, even during the fork.
-//! The heap of a parent that has gone stays on the lenders, whose caretakers repair it, until its last snapshot has been released.
+//! The heap of a parent that has gone stays on the lenders, with a new [owner], until its last snapshot has been released.
 //!
 //! One thread does all this, and waits for nobody: neither for a process of the job, nor for a lender.
 //!
@@ -13,6 +13,7 @@ mod copies;
 mod descendants;
 mod heap;
 mod memory;
+mod owner;
 mod parents;
 mod readers;
 mod reads;
@@ -40,7 +41,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::process::{Pid, Resource, Rlimit, Signal};
 
 use self::alarm::Alarm;
-use self::heap::{Heap, Place};
+use self::copies::Place;
+use self::heap::Heap;
 use self::memory::{Ending, Memory};
 use self::readers::{Effort, Readers};
 use self::reads::{Read, Sync};
@@ -69,8 +71,7 @@ struct Guardian {
     heaps: HashMap<u32, (Shared<Heap>, Option<Shared<Snapshot>>)>,
     descendants: HashMap<u64, Descendant>,
     syncs: HashMap<u64, Sync>,
-    /// How many heaps are being trimmed, and the heaps whose processes wait for that.
-    trims: usize,
+    /// The heaps whose processes wait for the others to be trimmed.
     lacking_room: Vec<Shared<Heap>>,
     /// Snapshots are not narrowed again before this.
     narrowing_due: Instant,
@@ -98,7 +99,7 @@ struct Descendant {
     snapshot: Shared<Snapshot>,
 }
 
-/// What a reader has done.
+/// What a reader or an owner has done.
 enum Outcome {
     Read(Read, Place, Result<Vec<u8>, Unreachable>),
     Rescued(rescue::Rescue, Result<Vec<u8>, Unreachable>),
@@ -107,14 +108,18 @@ enum Outcome {
         unsaved: usize,
         effort: Effort,
     },
+    Saved {
+        sync: u64,
+        is_saved: bool,
+    },
     Copied {
         sync: u64,
         result: Result<(), i32>,
     },
     /// It has asked for the members, for the heap with this number.
     Followed(u32),
-    /// With the heap's number, if nothing is left of it.
-    Trimmed(Option<u32>),
+    /// It has freed what was not needed of the heap with this number.
+    Trimmed(u32),
 }
 
 /// What is polled.
@@ -194,7 +199,7 @@ pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: Borr
     // Each descendant takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let (heaps, descendants, syncs, trims, lacking_room, next_number, ending_since) = Default::default();
+    let (heaps, descendants, syncs, lacking_room, next_number, ending_since) = Default::default();
     let mut guardian = Guardian {
         settings,
         job_state,
@@ -207,7 +212,6 @@ pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: Borr
         heaps,
         descendants,
         syncs,
-        trims,
         lacking_room,
         narrowing_due: Instant::now(),
         next_number,
@@ -268,6 +272,7 @@ impl Guardian {
                 ended.unwrap_or_else(|ending| self.refuse(&ending));
             }
             Outcome::Counted { sync, unsaved, effort } => self.end_sync(sync, unsaved, effort),
+            Outcome::Saved { sync, is_saved } => self.end_owners_sync(sync, is_saved),
             Outcome::Copied { sync, result } => self.syncs.remove(&sync).into_iter().for_each(|it| it.answer(result)),
             Outcome::Rescued(rescue, result) => match self.hear_parent(rescue.heap) {
                 Ok(()) => self.take_rescued(rescue, result),
@@ -276,10 +281,9 @@ impl Guardian {
             Outcome::Followed(heap) => {
                 _ = self.heaps.get(&heap).map(|(heap, _)| heap.borrow_mut().followed_at.replace(Instant::now()))
             }
-            Outcome::Trimmed(ended) => {
-                self.trims -= 1;
-                self.heaps.retain(|&heap, _| Some(heap) != ended);
-                self.job_state.orphaned_heaps.remove(|heap, _| Some(heap) == ended);
+            Outcome::Trimmed(number) => {
+                self.heaps[&number].0.borrow_mut().is_being_trimmed = false;
+                self.tend_heaps();
             }
         }
     }

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use super::copies::Copies;
 use super::heap::Heap;
 use super::memory::{Ending, Memory};
+use super::owner::Owner;
 use super::readers::Effort;
 use super::snapshot::Snapshot;
 use super::{Guardian, Outcome, Source, keep_socket};
@@ -89,30 +90,30 @@ impl Guardian {
         self.hear_descendants()?;
         self.narrow_snapshots();
         self.tend_heaps();
-        if self.trims == 0 {
+        if !self.heaps.values().any(|(heap, _)| heap.borrow().is_being_trimmed) {
             self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().tell(Message::Done));
         }
         Ok(())
     }
 
-    /// Frees what no snapshot needs of the heaps whose processes have gone. It tries once: the agent sees to it in the end. Says whether to call again soon.
+    /// Gives the heaps whose processes have gone an owner, and has that free what no snapshot needs. Says whether to call again soon.
     pub(crate) fn tend_heaps(&mut self) -> bool {
         let (job_state, mut is_unsettled) = (self.job_state, false);
         self.heaps.retain(|&number, (heap, _)| {
             let heap = &mut *heap.borrow_mut();
             is_unsettled |= !heap.flush();
             if heap.has_snapshots()
+                && heap.owner.is_none()
                 && job_state.orphaned_heaps.has(number)
                 && heap.followed_at.take_if(|at| at.elapsed() >= MEMBERS_PERIOD).is_some()
             {
                 let copies = Arc::clone(&heap.copies);
-                self.readers.start(move |connections| {
+                self.readers.start(move |_| {
                     Effort::default().make(|patience| copies.follow_members(patience));
-                    Effort::default().make(|patience| copies.stay_connected(connections, patience));
                     Outcome::Followed(number)
                 });
             }
-            if heap.socket.is_some() || !heap.is_untrimmed {
+            if heap.socket.is_some() || heap.is_being_trimmed {
                 return true;
             }
             // The agent frees any other.
@@ -120,19 +121,29 @@ impl Guardian {
                 return heap.has_snapshots();
             }
             // A process may close its socket and go on.
-            if job_state.has_living_owner(number) {
+            if heap.owner.is_none() && job_state.has_living_owner(number) {
                 is_unsettled = true;
                 return true;
             }
-            let (slabs, copies, is_last) = (heap.slabs(None), Arc::clone(&heap.copies), !heap.has_snapshots());
-            let left_before = std::mem::replace(&mut heap.left_bytes, copies.retain(&slabs));
-            job_state.orphaned_heaps.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
-            self.readers.start(move |_| {
-                Effort::default().make(|patience| copies.release_all_but(&slabs, 4 * patience));
-                Outcome::Trimmed(is_last.then_some(number))
-            });
-            (heap.is_untrimmed, self.trims) = (false, self.trims + 1);
-            true
+            if heap.is_untrimmed {
+                let slabs = heap.slabs(None);
+                let left_before = std::mem::replace(&mut heap.left_bytes, heap.copies.retain(&slabs));
+                job_state.orphaned_heaps.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+                if let Some(owner) = &heap.owner {
+                    owner.keep(slabs);
+                } else {
+                    let copies = Arc::clone(&heap.copies);
+                    heap.owner = Owner::start(number, copies, &self.settings, &job_state.enquiry, &self.readers).ok();
+                }
+                // If no thread can be had, the caretakers look after the heap until the next try.
+                heap.is_being_trimmed = heap.owner.is_some();
+                heap.is_untrimmed = heap.owner.is_none();
+            }
+            let is_needed = heap.has_snapshots() || heap.is_being_trimmed;
+            if !is_needed {
+                job_state.orphaned_heaps.remove(|heap, _| heap == number);
+            }
+            is_needed
         });
         is_unsettled
     }

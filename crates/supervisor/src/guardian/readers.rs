@@ -10,12 +10,10 @@ use farside_store::Unreachable;
 use farside_transport::Progress;
 use rustix::event::EventfdFlags;
 
-use super::copies::{Connections, Copies};
-use super::heap::Place;
+use super::copies::{Connections, Copies, Place};
 
 const MAX_READERS: usize = 16;
-/// A reader closes its connections after so long without work. It is longer than the pause between two
-/// [signs of life](super::copies::Copies::stay_connected).
+/// A reader closes its connections after so long without work.
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How long a lender may be silent in a first try. That doubles in each of the next few.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
@@ -36,8 +34,8 @@ pub(crate) struct Readers<T> {
     pub bell: Arc<OwnedFd>,
     /// Each with how much work it has.
     threads: Vec<(Sender<Work<T>>, usize)>,
-    /// Each with its thread.
-    results: Channel<(usize, T)>,
+    /// Each with its reader.
+    results: Channel<(Option<usize>, T)>,
 }
 
 impl<T: Send + 'static> Readers<T> {
@@ -60,22 +58,65 @@ impl<T: Send + 'static> Readers<T> {
     /// The results that have come.
     pub fn finished(&mut self) -> Vec<T> {
         let _ = rustix::io::read(&*self.bell, &mut [0; 8]);
-        self.results.1.try_iter().map(|(index, result)| (self.threads[index].1 -= 1, result).1).collect()
+        let mut results = Vec::new();
+        for (reader, result) in self.results.1.try_iter() {
+            if let Some(index) = reader {
+                self.threads[index].1 -= 1;
+            }
+            results.push(result);
+        }
+        results
+    }
+
+    /// Starts a thread with descriptors of its own, for work that lasts. It runs `prepare`, and then what that returns.
+    pub fn start_apart<W: FnOnce()>(
+        &self,
+        name: &str,
+        prepare: impl FnOnce(Reporter<T>) -> io::Result<W> + Send + 'static,
+    ) -> io::Result<()> {
+        let (started, has_started) = mpsc::channel();
+        let reporter = Reporter { reader: None, results: self.results.0.clone(), bell: Arc::clone(&self.bell) };
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            // SAFETY: it uses only that descriptor, and the ones that it opens.
+            let unshared = unsafe { farside_shelter::use_private_descriptors(&[reporter.bell.as_raw_fd()]) };
+            match unshared.and_then(|()| prepare(reporter)) {
+                Ok(work) => {
+                    let _ = started.send(Ok(()));
+                    work();
+                }
+                Err(error) => _ = started.send(Err(error)),
+            }
+        })?;
+        has_started.recv().map_err(io::Error::other)?
     }
 
     fn add_thread(&mut self) -> io::Result<()> {
-        let ((sender, to_do), (started, has_started)) = (mpsc::channel::<Work<T>>(), mpsc::channel());
-        let (index, results, bell) = (self.threads.len(), self.results.0.clone(), Arc::clone(&self.bell));
-        std::thread::Builder::new().name("reader".into()).spawn(move || {
-            // SAFETY: it uses only that descriptor, and the ones that it opens.
-            let _ = started.send(unsafe { farside_shelter::use_private_descriptors(&[bell.as_raw_fd()]) });
-            let mut connections = Connections::new();
-            while let Ok(work) = to_do.recv_timeout(IDLE_TIME).or_else(|_| (connections.clear(), to_do.recv()).1) {
-                let _ = results.send((index, work(&mut connections)));
-                let _ = rustix::io::write(&*bell, &1_u64.to_ne_bytes());
-            }
+        let ((sender, to_do), index) = (mpsc::channel::<Work<T>>(), self.threads.len());
+        self.start_apart("reader", move |reporter| {
+            Ok(move || {
+                let (reporter, mut connections) = (Reporter { reader: Some(index), ..reporter }, Connections::new());
+                while let Ok(work) = to_do.recv_timeout(IDLE_TIME).or_else(|_| (connections.clear(), to_do.recv()).1) {
+                    reporter.report(work(&mut connections));
+                }
+            })
         })?;
-        has_started.recv().map_err(io::Error::other)?.map(|()| self.threads.push((sender, 0)))
+        self.threads.push((sender, 0));
+        Ok(())
+    }
+}
+
+/// How a thread hands its results to the guardian's own.
+pub(crate) struct Reporter<T> {
+    /// Which of the readers it is, if any.
+    reader: Option<usize>,
+    results: Sender<(Option<usize>, T)>,
+    bell: Arc<OwnedFd>,
+}
+
+impl<T> Reporter<T> {
+    pub fn report(&self, result: T) {
+        let _ = self.results.send((self.reader, result));
+        let _ = rustix::io::write(&*self.bell, &1_u64.to_ne_bytes());
     }
 }
 

@@ -10,7 +10,7 @@ use farside_shelter::Kept;
 use farside_store::Unreachable;
 use farside_store::waking::{SETTLING_TIME, WAITING};
 
-use super::heap::Place;
+use super::copies::Place;
 use super::memory::Ending;
 use super::readers::Effort;
 use super::{Guardian, Outcome};
@@ -119,6 +119,9 @@ impl Guardian {
         let (is_thorough, awaits_second_host) = (effort.tries > 0, self.settings.awaits_second_host);
         self.syncs.insert(number, sync);
         self.next_number += 1;
+        if let Some(owner) = heap.borrow().owner.as_ref().filter(|_| !slabs.is_empty()) {
+            return owner.sync(number);
+        }
         self.readers.start(move |_| {
             let (unsaved, is_any_lost) = effort.make(|patience| copies.count_unsaved(&slabs, is_thorough, patience));
             effort.note_copied(copies.arrived_bytes());
@@ -148,6 +151,12 @@ impl Guardian {
             let send = || send_heap(&invitation.call_for_sync_of(id.as_raw_pid().cast_unsigned(), part)?, runs(), read);
             Outcome::Copied { sync: number, result: persist(send).map_or(Err(libc::EIO), |it| it.map_err(|why| why.0)) }
         });
+    }
+
+    pub(crate) fn end_owners_sync(&mut self, number: u64, is_saved: bool) {
+        if let Some(sync) = self.syncs.remove(&number).filter(|_| is_saved) {
+            self.copy_rescued_lines(number, sync);
+        }
     }
 
     pub(crate) fn end_sync(&mut self, number: u64, unsaved: usize, mut effort: Effort) {

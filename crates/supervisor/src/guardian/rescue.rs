@@ -11,7 +11,8 @@ use farside_launch::forks::Message;
 use farside_launch::memory::{MEMINFO, spare_bytes};
 use farside_store::Unreachable;
 
-use super::heap::{Heap, Place};
+use super::copies::Place;
+use super::heap::Heap;
 use super::readers::Effort;
 use super::{Guardian, Outcome};
 

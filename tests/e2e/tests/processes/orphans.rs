@@ -122,6 +122,30 @@ fn an_orphans_copies_leave_a_shared_rack_when_a_second_one_joins() {
 }
 
 #[test]
+fn an_orphan_syncs_although_its_job_alone_is_cut_off_from_a_lender() {
+    let cluster = Cluster::proxied(4, "256MiB");
+    let mut family = Family::start(&cluster, &["--unreachable-timeout=20s"], FIRST_PROCESS, "exits");
+    let hidden = cluster.proxy(cluster.wait_for_busiest());
+    hidden.refuse(&family.processes());
+    hidden.hang_up();
+    assert_eq!([family.ask("sync"), family.ask("check")], ["saved\n", RIGHT], "{}", family.job.stderr());
+    family.finish();
+}
+
+#[test]
+fn an_orphaned_heap_is_repaired_and_given_standbys_without_the_caretakers() {
+    let mut cluster = Cluster::without_caretakers(3, "256MiB", false);
+    let mut family = Family::start(&cluster, &[], STEP, "is-killed");
+    for lender in 0..3 {
+        cluster.kill(lender);
+        assert_eq!([family.ask("sync"), family.ask("check")], ["saved\n", RIGHT], "{}", family.job.stderr());
+        cluster.restart(lender);
+        wait_until("room for the next repair", || cluster.status().no_standby_bytes == 0);
+    }
+    family.finish();
+}
+
+#[test]
 fn a_steps_heap_goes_with_its_last_child_and_not_before() {
     let cluster = Cluster::start(2, "384MiB");
     let mut family =

@@ -13,27 +13,34 @@ use crate::protocol::view::{Peer, Slab};
 
 impl Coordinator {
     pub(super) fn handle_news(&mut self, peer: Peer, news: &[News]) {
-        for News { slab: id, copy, promises, .. } in news {
-            // Nothing has been written to a slab that is being reserved, so it starts again under another id.
-            self.reservations.iter_mut().for_each(|reservation| reservation.withdraw(*id, &mut self.peers));
-            if let Some(replicas) = find(&mut self.slabs, *id) {
-                match *copy {
-                    None => replicas.handle_missing(peer, &mut self.peers),
-                    Some(epoch) => replicas.adopt(peer, epoch, &mut self.peers),
-                }
-                if replicas.standbys.involves(|standby| standby == peer) {
-                    replicas.standbys.release(&mut self.peers);
-                }
-                self.unsettled.insert(Slab::of(*id));
-            } else if copy.is_some() {
-                self.peers.send_surely(peer, Command::Free { slab: *id, floor: None });
-            }
-            // The job chooses its standbys anew.
-            for &against in promises {
-                self.peers.send_surely(peer, Command::StandDown { slab: *id, against });
+        for entry in news {
+            match &mut self.adoption {
+                Some(adoption) => adoption.note(peer, entry),
+                None => self.act_on_news(peer, entry),
             }
         }
         self.peers.catch_up(peer, news.last().map(|last| last.serial));
+    }
+
+    pub(super) fn act_on_news(&mut self, peer: Peer, News { slab: id, copy, promises, .. }: &News) {
+        // Nothing has been written to a slab that is being reserved, so it starts again under another id.
+        self.reservations.iter_mut().for_each(|reservation| reservation.withdraw(*id, &mut self.peers));
+        if let Some(replicas) = find(&mut self.slabs, *id) {
+            match *copy {
+                None => replicas.handle_missing(peer, &mut self.peers),
+                Some(epoch) => replicas.adopt(peer, epoch, &mut self.peers),
+            }
+            if replicas.standbys.involves(|standby| standby == peer) {
+                replicas.standbys.release(&mut self.peers);
+            }
+            self.unsettled.insert(Slab::of(*id));
+        } else if copy.is_some() {
+            self.peers.send_surely(peer, Command::Free { slab: *id, floor: None });
+        }
+        // The job chooses its standbys anew.
+        for &against in promises {
+            self.peers.send_surely(peer, Command::StandDown { slab: *id, against });
+        }
     }
 
     /// The lender has nothing that the job gave it, and has forgotten that it had. Whatever has come there since is in its news.

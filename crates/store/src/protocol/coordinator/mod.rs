@@ -1,6 +1,7 @@
 //! The authority on where a job's slabs are. A heap has one writer, so no consensus is needed: just this, and
 //! [catching up](catching_up) after a silence.
 
+mod adoption;
 mod backlog;
 mod catching_up;
 mod detours;
@@ -31,6 +32,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use adoption::{Adoption, Flush};
 use backlog::Backlog;
 use events::Events;
 use farside_wire::control::{Answer, Command, Outcome};
@@ -92,6 +94,9 @@ pub(crate) struct Coordinator {
     has_waited_in_vain: bool,
     grants: Vec<(u64, Grant)>,
     syncs: Syncs,
+    flushes: Vec<Flush>,
+    /// Until an orphaned heap has been taken over.
+    adoption: Option<Adoption>,
     heat: Heat,
     /// `None` without balancing.
     pace: Option<Pace>,
@@ -133,6 +138,8 @@ impl Coordinator {
             has_waited_in_vain: false,
             grants: Vec::new(),
             syncs: Syncs::default(),
+            flushes: Vec::new(),
+            adoption: (config.generation > 0).then(Adoption::default),
             heat: Heat::default(),
             pace: config.balancing.then(Pace::default),
             relays: Relays::default(),
@@ -408,6 +415,7 @@ impl Coordinator {
         for peer in self.peers.watch() {
             self.handle_loss(peer, Loss::Silent);
         }
+        self.pursue_flushes();
         for pair in self.relays.advance(&mut self.peers) {
             self.events.handle_stalled_relay(pair, &self.peers);
         }
@@ -449,6 +457,7 @@ impl Coordinator {
             && self.reservations.is_empty()
             && self.rearranging.survey.is_none()
             && self.syncs.is_empty()
+            && self.flushes.is_empty()
             && self.unsettled.is_empty()
             && self.backlog.is_empty()
     }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_wire::control::{Answer, Command, Outcome, Padding, Room};
+use farside_wire::control::{Answer, Command, Outcome, Padding, Room, SESSIONS_PER_GENERATION};
 use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners, unify_hosts};
 
 use super::detours::Detours;
@@ -346,12 +346,12 @@ impl Peers {
     pub fn new(view: Arc<View>, config: &Config) -> Self {
         let (least_patience, failing_after) = (config.least_patience, config.failing_after());
         view.change(|tables| tables.patience = least_patience);
-        let (lenders, actions, session, ticket, slowest_answer, now, beat_at) = Default::default();
+        let (lenders, actions, ticket, slowest_answer, now, beat_at) = Default::default();
         Self {
             view,
             lenders,
             actions,
-            session,
+            session: u64::from(config.generation) * SESSIONS_PER_GENERATION,
             ticket,
             serial: 0,
             liveness_probe: 0,
@@ -576,7 +576,12 @@ impl Peers {
 
     /// Whether each lender that holds copies, and is taken to be up, has answered. It asks those that were not asked yet.
     pub fn have_holders_answered(&mut self, liveness_probe: u64) -> bool {
-        let is_missing = |it: &Lender| it.is_up() && it.copies > 0 && it.answered_liveness_probe < liveness_probe;
+        self.have_answered(liveness_probe, Lender::has_copies)
+    }
+
+    /// The same of any chosen lenders. One that has news has not answered until that has been heard.
+    pub fn have_answered(&mut self, liveness_probe: u64, is_chosen: impl Fn(&Lender) -> bool) -> bool {
+        let is_missing = |it: &Lender| it.is_up() && is_chosen(it) && it.answered_liveness_probe < liveness_probe;
         let missing: Vec<Peer> = self.iter().filter(|(_, lender)| is_missing(lender)).map(|(peer, _)| peer).collect();
         for &peer in &missing {
             if self[peer].awaited.back().is_none_or(|&asked_after| asked_after < liveness_probe) {

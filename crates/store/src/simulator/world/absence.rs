@@ -502,7 +502,7 @@ impl World {
         }
     }
 
-    fn wait_for_standbys(&mut self) {
+    pub(super) fn wait_for_standbys(&mut self) {
         self.wait_until("a standby for each copy", |world| {
             let living = world.lenders.iter().filter(|lender| lender.is_alive);
             let promised: BTreeSet<_> = living.flat_map(|it| it.ledger.sound_promises()).collect();
@@ -657,7 +657,8 @@ impl World {
     /// So many hosts have all of a slab's writes up to `floor`, on lenders that count.
     pub(super) fn check_hosts(&self, model: usize, floor: &[u32; CELLS], hosts: usize, counts: impl Fn(usize) -> bool) {
         let (model, tables) = (&self.models[model], self.view.read());
-        let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
+        let route = tables.routes.get(model.slab.index()).and_then(Option::as_ref);
+        let Some(route) = route.filter(|_| model.is_checked) else { return };
         let lenders = self.lenders.iter().enumerate().filter(|&(index, _)| counts(index));
         let is_whole = |it: &Lender| it.cells(route.id).is_some_and(|cells| model.accepts(&cells, floor));
         let holders = lenders.filter(|(_, it)| is_whole(it));

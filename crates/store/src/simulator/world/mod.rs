@@ -1,6 +1,7 @@
 //! One seed's cluster, workload and faults, and the checks on them.
 
 mod absence;
+mod orphans;
 mod repairs;
 mod rounds;
 mod slowness;
@@ -247,7 +248,7 @@ impl World {
         let elapsed = Duration::from_micros(self.network.rng.u64(1..limit_us));
         self.network.now += elapsed;
         let now = self.network.now;
-        if now >= self.control.thread.away_until {
+        if now >= self.control.thread.away_until && !self.control.is_dead {
             self.control.step(elapsed, &mut self.network);
             self.take_grants();
             self.end_sync(submits);
@@ -446,7 +447,8 @@ impl World {
 
     fn check_route(&mut self, model: usize) {
         let (model, tables) = (&self.models[model], self.view.read());
-        let Some(route) = tables.routes[model.slab.index()].as_ref().filter(|_| model.is_checked) else { return };
+        let route = tables.routes.get(model.slab.index()).and_then(Option::as_ref);
+        let Some(route) = route.filter(|_| model.is_checked) else { return };
         let lender = |peer: &Peer| self.lenders.iter().find(|it| it.member.id == tables.contacts[peer.index()].id);
         if self.absence.is_some() && route.copies.iter().all(|peer| !lender(peer).unwrap().is_alive) {
             return assert!(self.is_reckless, "a slab was lost");

@@ -19,6 +19,7 @@
 //! The job goes on asking the lenders that have refused. It does so in one epoch, since each new one outdates the caretakers' clones.
 
 mod change;
+mod orphaned;
 mod racks;
 mod search;
 
