@@ -1,17 +1,12 @@
-# Under `farside playground --`, one Ctrl-C reaches the job twice
+# Under `farside playground --`, one Ctrl-C reached the job twice
 
-**Status:** open. Its reproducer is `tests/bugs/playground-doubles-ctrl-c`.
+**Status:** mended.
 
-**Found by:** a test from outside, at b145d9d3.
-
-**Promise.** Stock programs "run as they are"; "put `farside playground --` before" `farside run` to get a cluster (README.md).
-
-**How it shows.** 7 runs of 10. A script catches `KeyboardInterrupt` and saves its work. A second one arrives inside that handler, so nothing is saved, and the status is 130. With the playground off the job's terminal it always saves.
-
-**Who meets it.** Newcomers who stop a trial run. Many tools take a second Ctrl-C as the order to skip their clean-up.
-
-**Cause** (inferred). The terminal signals the whole foreground group, and `crates/cli/src/commands/playground/family.rs:61` passes the same signal on again. The two merge only if they come close together.
-
-**A fix of the kind.** Do not pass on a signal that the kernel sent (`SI_KERNEL`). By reading, `playground/mod.rs:35` also gives the clean-up only 3 s. And a Ctrl-C leaves `rehearse`'s temporary folder behind, with its copies of the outputs (seen).
-
-**At 902e5cdf.** Shows.
+- **Found by:** a test from outside, at b145d9d3.
+- **How it showed:** in 7 runs of 10, a script that caught `KeyboardInterrupt` to save its work got a second one inside that handler. It saved nothing, and its status was 130.
+- **Cause:** the terminal signals the whole foreground group, and the playground passed the same signal on. It also killed the command 3 s later, whatever that made of it.
+- **Fix:** a `SIGINT` that the kernel has sent is [left to a child in the same group](../../crates/cli/src/commands/playground/family.rs), as under a shell. The playground ends when its command does.
+  A command that has left the group, as `timeout` does, is told as before.
+- **Test:** `ctrl_c_reaches_the_command_once_and_leaves_it_time_to_clean_up`; seen to fail without the fix.
+- **Cost:** Ctrl-C no longer stops a playground whose command ignores it. `SIGTERM` still does.
+- **What is left:** a signal that a process sends to the whole group cannot be told from one to the playground alone, and is still passed on.

@@ -85,6 +85,16 @@ fn a_command_that_ignores_the_signal_is_stopped_all_the_same() {
 }
 
 #[test]
+fn ctrl_c_reaches_the_command_once_and_leaves_it_time_to_clean_up() {
+    let folder = scratch();
+    let mut terminal = command("python3");
+    terminal.env("TMPDIR", folder.path()).arg(farside_e2e::root().join("tests/programs/process/ctrl_c.py"));
+    let output = terminal.args(["farside", "playground", "--capacity=8MiB", "--lenders=2", "--"]).success();
+    assert!(output.ends_with("interrupted 1 times\nstatus 7\n"), "{output}");
+    assert!(is_clean(folder.path()));
+}
+
+#[test]
 fn a_dead_lender_stays_dead_and_is_shown_as_down() {
     let folder = scratch();
     let script = "kill -9 $(farside status | awk 'NR == 2 { print $4 }'); sleep 1; farside status";

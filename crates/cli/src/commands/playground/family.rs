@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::backend::SignalDelivery;
-use signal_hook::iterator::exfiltrator::SignalOnly;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 /// What a keeper gets from the kernel when the process above it has been killed.
 const ORPHANED: Signal = Signal::USR1;
@@ -27,12 +27,14 @@ const ORPHANS_TIME: Duration = Duration::from_secs(10);
 pub enum Event {
     /// The playground was told to stop.
     Signalled(i32),
+    /// Ctrl-C was typed, which the terminal sends to our whole process group.
+    Interrupted,
     /// A child ended, with this status as a shell would give it.
     Ended(Pid, i32),
 }
 
 pub struct Family {
-    signals: SignalDelivery<UnixStream, SignalOnly>,
+    signals: SignalDelivery<UnixStream, WithRawSiginfo>,
     /// It has been told to.
     is_stopping: bool,
 }
@@ -43,17 +45,24 @@ impl Family {
         let (read, write) = UnixStream::pair()?;
         let heeded =
             [SIGINT, SIGTERM, SIGCHLD, ORPHANED.as_raw()].into_iter().chain((!ignores_hangups()).then_some(SIGHUP));
-        let signals = SignalDelivery::with_pipe(read, write, SignalOnly, heeded)?;
+        let signals = SignalDelivery::with_pipe(read, write, WithRawSiginfo, heeded)?;
         process::set_child_subreaper(Some(process::getpid()))?;
         Ok(Self { signals, is_stopping: false })
     }
 
     /// Passes signals on to `child` until it ends, or has outstayed the first of them by `patience`. Returns a status.
+    ///
+    /// What to make of a Ctrl-C is left to a child that has had it from the terminal, as under a shell.
     pub fn attend(&mut self, child: Pid, patience: Duration) -> Result<i32> {
         let mut stopping: Option<(i32, Instant)> = None;
         loop {
             let rest = stopping.map(|(_, since)| patience.saturating_sub(since.elapsed()));
-            match (self.next_event(rest)?, stopping) {
+            let event = match self.next_event(rest)? {
+                Some(Event::Interrupted) if process::getpgid(Some(child)) == Ok(process::getpgrp()) => continue,
+                Some(Event::Interrupted) => Some(Event::Signalled(SIGINT)),
+                event => event,
+            };
+            match (event, stopping) {
                 (Some(Event::Ended(pid, status)), _) if pid == child => return Ok(status),
                 (Some(Event::Signalled(signal)), _) if signal == ORPHANED.as_raw() => return Ok(128 + signal),
                 (Some(Event::Signalled(signal)), None) => {
@@ -87,9 +96,10 @@ impl Family {
     pub fn next_event(&mut self, patience: Option<Duration>) -> Result<Option<Event>> {
         let timeout = patience.map(Timespec::try_from).transpose()?;
         loop {
-            if let Some(signal) = self.signals.pending().find(|&signal| signal != SIGCHLD) {
+            if let Some(signal) = self.signals.pending().find(|signal| signal.si_signo != SIGCHLD) {
                 self.is_stopping = true;
-                return Ok(Some(Event::Signalled(signal)));
+                let is_typed = signal.si_signo == SIGINT && signal.si_code == libc::SI_KERNEL;
+                return Ok(Some(if is_typed { Event::Interrupted } else { Event::Signalled(signal.si_signo) }));
             }
             if let Ok(Some((pid, status))) = process::wait(WaitOptions::NOHANG) {
                 let status = status.exit_status().or(status.terminating_signal().map(|signal| 128 + signal));

@@ -120,7 +120,7 @@ fn keep(options: &Options, folder: &Path) -> Result<i32> {
         }
         None => {
             announce(options, &environment)?;
-            while !matches!(family.next_event(None)?, Some(Event::Signalled(_))) {}
+            while !matches!(family.next_event(None)?, Some(Event::Signalled(_) | Event::Interrupted)) {}
             Ok(0)
         }
     }
@@ -197,6 +197,7 @@ fn wait_for_lenders(lenders: &[(Pid, PathBuf)], directory: Directory, family: &m
         ensure!(start.elapsed() < START_TIMEOUT, "the lenders did not start within {} s", START_TIMEOUT.as_secs());
         match family.next_event(Some(START_POLL_INTERVAL))? {
             Some(Event::Signalled(signal)) => return Ok(Some(signal)),
+            Some(Event::Interrupted) => return Ok(Some(libc::SIGINT)),
             Some(Event::Ended(pid, status)) => {
                 let Some((_, log)) = lenders.iter().find(|(lender, _)| *lender == pid) else { continue };
                 let log = std::fs::read_to_string(log)?;
