@@ -1,9 +1,12 @@
-# A container that ends with `unshare` leaves its memory
+# A container that ended with `unshare` left its memory
 
-**Status:** open.
+**Status:** mended.
 
 - **Found by:** a test from outside.
-- **How it shows:** a container runs `farside run --reserve 20MiB bash -c 'true && unshare -r TOOL'`, and ends with it. The reservation stays. If the tool has used far memory, so does its heap. Both go after `--job-grace`, or by `farside cancel --forget`.
-- **Cause:** the first process [steps down](../the-first-process-steps-down.md) to enter the namespace. As a step it leaves the goodbye to the agent, which dies with the container. `may_end_its_container` and `end_job` know the first process only by its slot.
-- **Fix:** none has been tried. Those two should also take a step that has the first process's id, and the reservation should go back when that exits while small, or becomes a local program. It changes who may free a job's memory, so a mistake would lose data.
-- **Test:** `tests/bugs/container-that-ends-with-unshare-leaves-its-memory`, which is expected to fail.
+- **How it showed:** a container ran `farside run --reserve 20MiB bash -c 'true && unshare -r TOOL'`, and ended with it. The reservation stayed, and so did the tool's heap, until `--job-grace` had passed.
+- **Cause:** the first process [steps down](../the-first-process-steps-down.md) to enter the namespace. As a step it left the goodbye to the agent, which dies with the container. The rules for a container's end knew the first process only by its slot.
+- **Fix:** [they know it by its id](../../crates/runtime/src/job/container.rs) once it has stepped down. So it says goodbye for its own heap, on the same terms as before: no other process may be far.
+  It has the reservation given back when it exits, small or far, or becomes a local program, if it is the job's last process.
+- **Test:** `a_container_that_ends_with_a_last_command_in_a_namespace_leaves_nothing`, with a small, a static and a far tool; seen to fail without the fix.
+- **Cost:** one load at the exit of any other step.
+- **What is left:** a tool that a signal kills leaves both, as any killed container does.

@@ -1,17 +1,27 @@
-# As a container's first process, a job that cleans up its children ends with status 75
+# As a container's first process, a job that cleaned up its children ended with status 75
 
-**Status:** open. Its reproducer is `tests/bugs/ending-its-children-ends-a-job-in-a-container`.
+**Status:** mended.
 
-**Found by:** a test from outside, at b145d9d3.
+- **Found by:** a test from outside, at b145d9d3.
+- **How it showed:** the job had one child, but `psutil.Process().children(recursive=True)` listed five. Four ignored `terminate`, so the usual clean-up killed them: "the job's gatekeeper process was killed".
+  A subreaper met the same, and so did any job at `kill -9 -1`.
+- **Cause:** every process in a container descends from its first, so the gatekeeper, the agent and the guardian do too. They were hidden from `wait`, but not from `/proc` or `kill`.
+- **Fix:** all helpers are now in one session, by which [the runtime knows them](../../crates/runtime/src/system_calls/helpers.rs).
+  - Where the job is a container's first process, its listings of `/proc` leave them out, and `kill` does not find them for `SIGKILL` or `SIGSTOP`. They block all other signals.
+  - Anywhere, `kill(-1, ...)` with one of those two goes to each other process in turn.
+  - A subreaper gives up that role for the moment in which the helpers are detached, so they are not its descendants at all.
+  - The go-between adopts a helper whose parent is killed. A dead agent's guardian used to fall to the job, whose `wait` then saw it; that is by reading.
+- **Tests:** three in `tests/e2e/tests/processes/helpers.rs`; seen to fail without the fix.
+- **Cost:** two `getsid` calls for each `SIGKILL` or `SIGSTOP` that a job sends, and one for each piece of a listing of `/proc`. In a container that the job heads, one more for each process listed. None was timed.
+- **What is left:** a program without the runtime, such as a static `busybox`, and a bare `kill`, still see and reach the helpers. `/proc/1/task/1/children` names the go-between, and a `wait` with `__WALL` waits for it.
 
-**Promise.** "Stock programs run as they are" (README.md). For a container's first process, the manual warns only about `SIGTERM`.
+## Options
 
-**How it shows.** Every time. The job has one child, but `psutil.Process().children(recursive=True)` lists five. Four ignore `terminate`, so the usual clean-up kills them: "the job's gatekeeper process was killed". Status 75 asks for a retry, which would end in the same way. Below another first process the job is right.
+Only the last was built.
 
-**Who meets it.** Jobs whose image's command is `farside run`, without `--init` or a shared namespace, and that end their leftover workers so. A plain `wait` for all children is right.
-
-**Cause** (confirmed, by `ps`). `crates/supervisor/src/os/detached.rs:22`: there the go-between, gatekeeper, agent and guardian stay the job's descendants. They are hidden from `wait`, but not from `/proc`. A killed helper is not replaced (C5).
-
-**A fix of the kind.** As a first process or a subreaper, let `farside run` stay, as a small init that forwards signals. The job and its helpers are then siblings.
-
-**At 902e5cdf.** Shows.
+| Option | Verdict |
+|---|---|
+| `farside run` stays as a small init, and the job is its child | It costs every plain container job something. The job is no longer process 1, which the kernel shields from its own signals: a script's `trap 'kill 0' EXIT` would end with 143 in place of 0. Signals and the terminal need forwarding. And `kill -9 -1` would still hit the helpers |
+| A namespace of processes for the job alone | It needs `CAP_SYS_ADMIN`, and another `/proc` |
+| The filter stops `kill` | A stopped call can fail with `EINTR`, and dying children send just such signals |
+| **Hide them in the runtime,** as its threads are | The job's id, signals and status stay as they are |

@@ -20,7 +20,7 @@ use crate::spawning::{children, stepping_down};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 use crate::state::{local_heap, placeholders};
-use crate::system_calls::{folders, priorities, sandboxes, small_children, syscalls, transfers};
+use crate::system_calls::{folders, helpers, priorities, sandboxes, small_children, syscalls, transfers};
 use crate::threads::{halting, ids, pthread};
 
 unsafe extern "C" {
@@ -69,7 +69,9 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
         None => {}
     }
     if Mode::get() != Mode::Plain {
-        let unexported = [transfers::replacements(), folders::replacements(), priorities::replacements()].concat();
+        let unexported =
+            [transfers::replacements(), folders::replacements(), helpers::replacements(), priorities::replacements()]
+                .concat();
         bindings::rebind_from_glibc(&unexported);
         symbols::redirect(&[allocators::replacements(), unexported].concat())?;
         on_exit(after_destructors, std::ptr::null_mut());
@@ -327,7 +329,7 @@ fn leave(status: c_int) {
     dormancy::await_start();
     // The child of a `vfork` shares the job's memory, but its end is not the job's.
     if Mode::get() != Mode::Far || !job::JOB.get().is_some_and(Job::is_this_process) {
-        return;
+        return job::container::release_reservation(|| true);
     }
     Thread::current().inside(|| {
         let _turn = halting::take_turn_to_end();
@@ -339,6 +341,7 @@ fn leave(status: c_int) {
         fork::take_last_leave(halt_the_program, halt_or_hold);
         farside_shelter::yield_to_ending();
         job::finish(status, halt_or_hold);
+        job::container::release_reservation(halt_or_hold);
         job::say_goodbye(halt_or_hold);
         farside_shelter::yield_to_ending();
         exit_now(status)

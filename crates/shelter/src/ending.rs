@@ -66,6 +66,11 @@ impl Ending {
         self.mark.store(mark, SeqCst);
     }
 
+    /// The id of the job's first process.
+    pub fn first_pid(&self) -> u32 {
+        self.first_pid.load(SeqCst)
+    }
+
     /// Decides that the job ends, unless another has. True if the caller has to print the message, as the first process has gone.
     pub fn decide(&self, status: i32, why: impl Display) -> bool {
         if self.take_after(Step::Claimed, Step::Claimed) {

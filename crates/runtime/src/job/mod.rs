@@ -1,5 +1,6 @@
 //! One process of a job: the one that `farside run` became, or a descendant. Each has a far heap of its own.
 
+pub(crate) mod container;
 pub(crate) mod core_dump;
 pub(crate) mod descriptors;
 pub(crate) mod direct_io;

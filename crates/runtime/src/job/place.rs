@@ -6,19 +6,17 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use farside_cache::{MIN_BUDGET_BYTES, Standing};
-use farside_launch::{Invitation, Member, ProcessSlot, ReleaseStage, SharedJobState};
+use farside_launch::{Invitation, Member, ProcessSlot, SharedJobState};
 use farside_shelter::Step;
 use farside_store::Whole;
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
-use super::{JOB, Job, local_ranges};
+use super::{JOB, Job, container, local_ranges};
 use crate::c_library::glibc::say;
 
 /// The longest that a child waits for its first share. Its agent may have been killed.
 const SHARE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The longest that the first process waits for its job's reservation to be given back.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// An exit that takes longer halts the program's other threads.
 const PROMPT_TIME: Duration = Duration::from_millis(50);
 const POLL_PERIOD: Duration = Duration::from_millis(1);
@@ -80,12 +78,9 @@ impl Place {
         self.is_far.get() == Some(&true)
     }
 
-    /// Whether this is the job's only far process, and the child of a container's first, which will probably exit next and so kill all others.
+    /// See [`container::may_end`].
     pub(crate) fn may_end_its_container(&self) -> bool {
-        const HOSTS_NAMESPACE: u64 = 0xefff_fffc;
-        let is_alone = self.job_state.slots.iter().skip(1).all(|slot| !slot.is_far.load(SeqCst));
-        let is_contained = || rustix::fs::stat(c"/proc/self/ns/pid").is_ok_and(|it| it.st_ino != HOSTS_NAMESPACE);
-        self.is_first() && is_alone && rustix::process::getppid().is_some_and(|it| it.is_init()) && is_contained()
+        container::may_end(self.job_state)
     }
 
     /// Call it as the process exits. Says whether that is the end of the job, as it is whenever a container's first process exits.
@@ -97,7 +92,7 @@ impl Place {
             !has_far_others() && self.leaves_no_step(may_wait) && self.job_state.close(matters)
         };
         let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let is_last = match self.is_first() {
+        let is_last = match self.is_first() || self.may_end_its_container() {
             true if self.has_far_children && self.job_state.has_young() => {
                 rustix::process::waitid(WaitId::All, only_look).is_err() && close(|_| true)
             }
@@ -105,26 +100,6 @@ impl Place {
             false => self.is_far() && !self.job_state.has_young() && close(|_| true),
         };
         is_last || std::process::id() == 1 || self.is_first() && self.job_state.is_closed()
-    }
-
-    /// Call it before the first process becomes a local program. If its container ends with that, so does the agent, and nobody would
-    /// be left to give the job's reservation back. So that is done now, unless another process could use it.
-    pub(crate) fn release_before_container_ends(&self) {
-        let SharedJobState { early_release, ending, unseen, .. } = self.job_state;
-        let is_due = early_release.is_at(ReleaseStage::Reserved)
-            && (std::process::id() == 1 || self.may_end_its_container())
-            && !super::are_workers_forbidden()
-            && farside_shelter::is_last_process(ending, || true);
-        if !is_due {
-            return;
-        }
-        early_release.advance(ReleaseStage::Reserved, ReleaseStage::Wanted);
-        // This has to be done in any case, and wakes the agent's thread that keeps the entry.
-        unseen.announce(farside_gate::is_behind_gate);
-        let start = Instant::now();
-        while !early_release.is_at(ReleaseStage::Nothing) && start.elapsed() < RELEASE_TIMEOUT {
-            std::thread::sleep(POLL_PERIOD);
-        }
     }
 
     /// Whether no other process is left that could come to need far memory.

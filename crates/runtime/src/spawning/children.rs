@@ -66,6 +66,7 @@ pub(crate) unsafe fn start(path: *const c_char, arguments: Strings, given: Strin
             return crate::c_library::glibc::set_errno(libc::ENOSYS);
         }
         warn_of_lost_privileges(path);
+        crate::job::container::release_reservation(|| *may_succeed);
         limits::around_stock_exec(may_ask, || *may_succeed, || exec(given));
     };
     let Some(list) = invitation().filter(|_| has_far_children()).and_then(extend) else {

@@ -78,7 +78,7 @@ unsafe fn replace(
     if thread.inside(|| !is_for_another_job(&given, handover) && may_succeed() && must_step_down()) {
         thread.inside(|| {
             stepping_down::begin(job);
-            job.place.release_before_container_ends();
+            crate::job::container::release_reservation(|| true);
         });
         let (failure, error) = (exec(environment), errno());
         stepping_down::cancel(job);

@@ -1,13 +1,19 @@
-//! The C library's functions that list a folder or describe a file, for the sake of [one folder](thread_counts).
+//! The C library's functions that list a folder or describe a file, so that `/proc` shows neither [our threads](thread_counts)
+//! nor [hidden helpers](super::helpers).
 
 use std::ffi::{CStr, c_int, c_long};
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
 
 use farside_gate::{Call, bypass};
 
+use super::helpers::Helpers;
 use super::syscalls::returned;
 use super::transfers::stand_ins;
+use crate::c_library::own_threads;
 use crate::c_library::symbols::look_up;
-use crate::mappings::proc_files::thread_counts::{self, Description};
+use crate::mappings::proc_files::thread_counts::{self, Description, PROC_BLOCK_BYTES};
+use crate::state::thread::Thread;
 
 // Those that begin with `__` are what programs call that were built for a glibc before 2.33.
 stand_ins! {
@@ -71,9 +77,61 @@ unsafe fn list(call: &Call) -> c_long {
             end => return returned(end),
         };
         // An empty answer would mean the folder's end.
-        if let bytes @ 1.. = thread_counts::leave_out_own_threads(call.int(0), entries) {
+        if let bytes @ 1.. = leave_out_ours(call.int(0), entries) {
             return returned(Ok(bytes));
         }
+    }
+}
+
+/// Takes our threads or helpers out of the `entries` that `getdents64` has given for `folder`. Returns how many bytes are left.
+fn leave_out_ours(folder: c_int, entries: &mut [u8]) -> usize {
+    const PROC_ROOT_INODE: u64 = 1;
+    let mut all = std::iter::successors(Entry::at(entries, 0), |entry| Entry::at(entries, entry.bytes.end));
+    if !all.any(|entry| entry.id.is_some()) {
+        return entries.len();
+    }
+    // SAFETY: the caller has just read from it.
+    let status = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(folder) });
+    let Some(status) = status.ok().filter(|it| it.st_blksize == PROC_BLOCK_BYTES) else { return entries.len() };
+    if status.st_ino == PROC_ROOT_INODE
+        && let Some(helpers) = Helpers::hidden()
+        && Helpers::are_confirmed()
+    {
+        leave_out(entries, |id| c_int::try_from(id).is_ok_and(|process| helpers.include(process)))
+    } else if thread_counts::lists_own_threads(&status) {
+        leave_out(entries, |thread| Thread::current().inside(|| own_threads::is_or_was_own(thread)))
+    } else {
+        entries.len()
+    }
+}
+
+fn leave_out(entries: &mut [u8], is_ours: impl Fn(usize) -> bool) -> usize {
+    let (mut next, mut kept_bytes) = (0, 0);
+    while let Some(Entry { bytes, id }) = Entry::at(entries, next) {
+        next = bytes.end;
+        if !id.is_some_and(&is_ours) {
+            entries.copy_within(bytes.clone(), kept_bytes);
+            kept_bytes += bytes.len();
+        }
+    }
+    kept_bytes
+}
+
+/// A `linux_dirent64`.
+struct Entry {
+    bytes: Range<usize>,
+    /// Its name, if it is a folder and that is a number.
+    id: Option<usize>,
+}
+
+impl Entry {
+    fn at(entries: &[u8], start: usize) -> Option<Self> {
+        const LENGTH: usize = std::mem::offset_of!(libc::dirent64, d_reclen);
+        let (&[low, high, kind], name) = entries.get(start + LENGTH..)?.split_first_chunk()?;
+        let number = || CStr::from_bytes_until_nul(name).ok()?.to_str().ok()?.parse().ok();
+        let bytes = start..start + usize::from(u16::from_ne_bytes([low, high]));
+        (!bytes.is_empty() && bytes.end <= entries.len())
+            .then(|| Self { bytes, id: (kind == libc::DT_DIR).then(number).flatten() })
     }
 }
 

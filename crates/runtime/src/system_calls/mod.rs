@@ -1,6 +1,7 @@
 //! The program's system calls, whether they come through the C library or through the gate.
 
 pub(crate) mod folders;
+pub(crate) mod helpers;
 pub(crate) mod mmap;
 pub(crate) mod namespaces;
 mod overcommit;

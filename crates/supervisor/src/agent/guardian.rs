@@ -15,7 +15,7 @@ use farside_wire::JobId;
 use rustix::io::Errno;
 use rustix::process::Signal;
 
-use crate::os::detached::isolate;
+use crate::os::detached::shield;
 use crate::os::family;
 use crate::os::processes::{handle_of, has_ended};
 
@@ -102,8 +102,13 @@ impl Drop for Guardian {
 fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<(OwnedFd, u32)> {
     let ((link, its_link), (ours, theirs)) = (UnixStream::pair()?, forks::pair()?);
     let (link, mut command) = (Link::new(link), crate::os::tools::ourselves());
-    // SAFETY: `isolate` makes only system calls that are allowed between `fork` and `exec`.
-    let mut guardian = unsafe { command.arg("guardian").stdin(OwnedFd::from(its_link)).pre_exec(isolate) }.spawn()?;
+    command.arg("guardian").stdin(OwnedFd::from(its_link)).process_group(0);
+    let shield = || {
+        shield();
+        Ok(())
+    };
+    // SAFETY: `shield` makes only system calls that are allowed between `fork` and `exec`.
+    let mut guardian = unsafe { command.pre_exec(shield) }.spawn()?;
     let id = guardian.id();
     let _ = std::thread::Builder::new().spawn(move || guardian.wait());
     link.send(settings)?;

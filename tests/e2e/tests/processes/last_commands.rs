@@ -197,6 +197,27 @@ fn a_container_that_ends_with_a_local_last_command_leaves_no_reservation() {
     }
 }
 
+#[test]
+fn a_container_that_ends_with_a_last_command_in_a_namespace_leaves_nothing() {
+    const CONTAINER: [&str; 3] = ["-pf", "--kill-child", "--mount-proc"];
+    if command("unshare").args(CONTAINER).args(["unshare", "-r", "true"]).finish().status != 0 {
+        return skip("there are no namespaces");
+    }
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), static_tool());
+    for tool in ["true", "./tool", "dd if=/dev/zero of=/dev/null bs=120M count=1"] {
+        let run = format!("farside run --local-memory=96MiB --reserve=20MiB bash -c '/bin/true && unshare -r {tool}'");
+        for script in [format!("exec {run}"), format!("{run}; exit")] {
+            let mut container = cluster.command("unshare");
+            let outcome = container.args(CONTAINER).args(["sh", "-c", &script]).current_dir(&folder).finish();
+            assert_eq!(outcome.status, if tool == "./tool" { 7 } else { 0 }, "{outcome:#?}");
+            wait_until(&format!("the memory of `{script}` to go"), || {
+                let status = cluster.farside(&["status"]).success();
+                !status.contains("held for reserv") && status.contains("with 0 B of")
+            });
+        }
+    }
+}
+
 /// Whether a new block of the last command's is far. `build` makes the program `where` from `where.c`.
 fn is_last_command_far(build: &str, script: &str) -> bool {
     let source = "void *malloc(unsigned long); int main(void) { return (long)malloc(20 << 20) >> 44 == 4 ? 7 : 8; }";

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use farside_cache::Intent;
@@ -21,7 +20,7 @@ use crate::state::thread::Thread;
 
 /// The files in which the count is text.
 const NAMES: [&str; 3] = ["stat", "status", "sched"];
-const PROC_BLOCK_BYTES: i64 = 1024;
+pub(crate) const PROC_BLOCK_BYTES: i64 = 1024;
 
 /// A bit for each descriptor that may be open on a file of such a name. Those whose numbers differ by a multiple of its length share one.
 static SUSPECTS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; _];
@@ -164,43 +163,10 @@ fn task_folder(device: u64, inode: u64) -> Option<rustix::fs::Stat> {
     rustix::fs::stat(c"/proc/self/task").ok().filter(|it| (it.st_dev, it.st_ino) == (device, inode))
 }
 
-/// Takes the runtime's threads out of the `entries` that `getdents64` has given for `folder`. Returns how many bytes are left.
-pub(crate) fn leave_out_own_threads(folder: c_int, entries: &mut [u8]) -> usize {
-    let mut all = std::iter::successors(Entry::at(entries, 0), |entry| Entry::at(entries, entry.bytes.end));
-    let may_be_threads = Mode::get() == Mode::Far && all.any(|entry| entry.thread.is_some());
-    let is_task_folder = || {
-        // SAFETY: the caller has just read from it.
-        let status = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(folder) });
-        status.is_ok_and(|it| it.st_blksize == PROC_BLOCK_BYTES && task_folder(it.st_dev, it.st_ino).is_some())
-    };
-    if !(may_be_threads && is_task_folder() && has_own_threads() && farside_shelter::proc::is_of_this_namespace()) {
-        return entries.len();
-    }
-    let (mut next, mut kept_bytes) = (0, 0);
-    while let Some(Entry { bytes, thread }) = Entry::at(entries, next) {
-        next = bytes.end;
-        if !thread.is_some_and(|thread| Thread::current().inside(|| own_threads::is_or_was_own(thread))) {
-            entries.copy_within(bytes.clone(), kept_bytes);
-            kept_bytes += bytes.len();
-        }
-    }
-    kept_bytes
-}
-
-/// A `linux_dirent64`.
-struct Entry {
-    bytes: Range<usize>,
-    /// Its name, if it is a folder and that is a number.
-    thread: Option<usize>,
-}
-
-impl Entry {
-    fn at(entries: &[u8], start: usize) -> Option<Self> {
-        const LENGTH: usize = std::mem::offset_of!(libc::dirent64, d_reclen);
-        let (&[low, high, kind], name) = entries.get(start + LENGTH..)?.split_first_chunk()?;
-        let number = || std::ffi::CStr::from_bytes_until_nul(name).ok()?.to_str().ok()?.parse().ok();
-        let bytes = start..start + usize::from(u16::from_ne_bytes([low, high]));
-        (!bytes.is_empty() && bytes.end <= entries.len())
-            .then(|| Self { bytes, thread: (kind == libc::DT_DIR).then(number).flatten() })
-    }
+/// Whether `folder` lists this process's threads, and some of those are the runtime's.
+pub(crate) fn lists_own_threads(folder: &rustix::fs::Stat) -> bool {
+    Mode::get() == Mode::Far
+        && task_folder(folder.st_dev, folder.st_ino).is_some()
+        && has_own_threads()
+        && farside_shelter::proc::is_of_this_namespace()
 }
