@@ -40,7 +40,7 @@ is compared with the stock build. "As stock" means that they agree.
 | Its registered buffers | a lasting pin | As stock, across `fork` too | `io_uring_registered_buffers` |
 | Its rings of provided buffers | a lasting pin | As stock | `io_uring_buffer_ring` |
 | Its `SEND_ZC` | a counted reference | As stock: `io_uring_setup` stops the recycling | `io_uring_zero_copy_send` |
-| Pins, or wires, on all of the budget | | Status 78 after 10 s, with a message | `pinning_more_than_the_budget` |
+| Pins, or wires, on all of the budget | | After 10 s the job [exceeds its budget](bugs/pinned-memory-ends-the-job.md), and warns | `budgets.rs` |
 | Pins under streams, cursors, gathers, scatters and shared sectors | | As stock: such lines are used in place | `rewritten_loops_see_what_the_kernel_sees` |
 | `XDP_UMEM_REG` | a lasting pin, taken without waiting | Fails with an `errno` unless the pages were just written; then they stay | `xdp_memory` |
 | RDMA, VFIO, iommufd, vhost | a lasting pin, perhaps only to read | Clean pages then have to prove that they can move, like dirty ones. **Not run with a device** | `device_mappings` |

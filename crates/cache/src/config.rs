@@ -37,8 +37,8 @@ pub struct Config {
     pub before_write: fn(),
     /// How to reach whoever reads the snapshots of forks.
     pub forks: ForkHooks,
-    /// Is told of each measure, and may name a new bound on the process, of at most `max_budget_bytes`. Eviction begins at once.
-    pub share: fn(Standing) -> Option<usize>,
+    /// Is told of each measure, and may name a new share. Eviction begins at once.
+    pub share: fn(Standing) -> Option<Share>,
     /// Is called when an eighth of the budget has been evicted since the last call, but at most eight times a second. Whoever has kept memory
     /// all that time without using it should give it back. No lock is held.
     pub after_turnover: fn(),
@@ -55,12 +55,23 @@ pub struct Standing {
     pub fixed_bytes: usize,
     /// What those are charged.
     pub cached_bytes: usize,
+    /// The part of that which could not be evicted when that was last tried.
+    pub stuck_bytes: usize,
     /// The size of the far heap.
     pub heap_bytes: usize,
     /// Most of its recent faults were on pages that it had only just evicted.
     pub is_starved: bool,
     /// Some lines are on their way to the lenders.
     pub is_evicting: bool,
+}
+
+/// What a process may have.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    /// It evicts what it has beyond this, or beyond [`Config::max_budget_bytes`].
+    pub bytes: usize,
+    /// It warns if it has more than this.
+    pub bound_bytes: usize,
 }
 
 /// See [`Config::forks`].

@@ -62,8 +62,8 @@ pub use farside_store::lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use farside_store::{Class, Gather, Holders, LANE_WRITE_BYTES, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
-pub use budget::footprint::socket_share;
-pub use config::{Config, ForkHooks, MIN_BUDGET_BYTES, Standing, StartError, check};
+pub use budget::footprint::{least_budget_beside, socket_share};
+pub use config::{Config, ForkHooks, MIN_BUDGET_BYTES, Share, Standing, StartError, check};
 pub use eviction::failures::SyncError;
 pub use eviction::room::{Loan, Room};
 pub use lines::Lines;

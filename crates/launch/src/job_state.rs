@@ -39,8 +39,9 @@ pub struct SharedJobState {
     spawned_at_ms: AtomicU64,
     /// When the job's permit to run ends, by the monotonic clock. 0 until the agent has said.
     permitted_until_ms: AtomicU64,
-    /// The job's `--local-memory` as it is now, and the highest that it has been.
+    /// The job's `--local-memory` as it is now, the size beyond which it warns, and the highest budget that it has had.
     budget_bytes: AtomicU64,
+    bound_bytes: AtomicU64,
     highest_budget_bytes: AtomicU64,
     /// How many seccomp filters the first process has started under. A child with more is in a sandbox, and stays local.
     pub filters: AtomicU32,
@@ -108,6 +109,8 @@ pub struct ProcessSlot {
     pub fixed_bytes: AtomicU64,
     /// What its cache holds.
     pub cached_bytes: AtomicU64,
+    /// The part of that which it has tried to evict in vain, as a device or the kernel holds it.
+    pub stuck_bytes: AtomicU64,
     /// The size of its far heap.
     pub heap_bytes: AtomicU64,
     /// Changes while it uses far memory.
@@ -163,18 +166,29 @@ impl SharedJobState {
         self.exit_status.load(SeqCst).checked_sub(1)?.try_into().ok()
     }
 
-    /// For the agent: changes the bound on the job's processes together. Their shares follow.
+    /// For the agent: changes the budget. The processes' shares follow. The bound rises with it, but does not fall.
     pub fn set_budget_bytes(&self, bytes: u64) {
         self.highest_budget_bytes.fetch_max(bytes, SeqCst);
+        self.bound_bytes.fetch_max(bytes, SeqCst);
         self.budget_bytes.store(bytes, SeqCst);
     }
 
-    /// The bound on the job's processes together.
+    /// For the agent, once it has measured that the job fits its budget.
+    pub fn lower_bound_to_budget(&self) {
+        self.bound_bytes.store(self.budget_bytes(), SeqCst);
+    }
+
+    /// The size beyond which the job says that it has exceeded its budget. It is never below that.
+    pub fn bound_bytes(&self) -> u64 {
+        self.bound_bytes.load(SeqCst)
+    }
+
+    /// What the job's processes together may have, and so evict towards.
     pub fn budget_bytes(&self) -> u64 {
         self.budget_bytes.load(SeqCst)
     }
 
-    /// The highest that the bound has been.
+    /// The highest that the budget has been.
     pub fn highest_budget_bytes(&self) -> u64 {
         self.highest_budget_bytes.load(SeqCst)
     }
@@ -293,6 +307,7 @@ impl ProcessSlot {
             inherited_bytes,
             fixed_bytes,
             cached_bytes,
+            stuck_bytes,
             heap_bytes,
             activity,
         } = self;
@@ -306,6 +321,7 @@ impl ProcessSlot {
             inherited_bytes,
             fixed_bytes,
             cached_bytes,
+            stuck_bytes,
             heap_bytes,
         ];
         for figure in sizes.into_iter().chain([idle_measures, activity]) {

@@ -466,12 +466,6 @@ CASE(forks_while_a_pinned_line_fails_to_move) {
     CHECK(!pthread_join(syncer, NULL));
 }
 
-CASE(pinning_more_than_the_budget) {
-    open_ring();
-    long result = syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &(struct iovec){map(64 * MIB), 64 * MIB}, 1);
-    require(!result);
-}
-
 // No packet is received here, so this shows only that the pinned pages stay, and that the job goes on beside them.
 CASE(xdp_memory) {
     int socket_ = socket(AF_XDP, SOCK_RAW, 0);

@@ -12,6 +12,7 @@
 //! | replies in sockets | reads in flight | [counted](Replies) before they are asked for; prefetches have a window, which is part of the slack |
 //! | writes in sockets | threads that evict | each socket's send buffer is a small share of the budget; beyond a job-wide window, a lane has one in flight |
 //! | the program's stacks and globals | the program | measured; the job says so if they do not fit |
+//! | lines that a device holds | the program | charged like others, [unless they crowd those out](super::crowding) |
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -32,6 +33,12 @@ const METADATA_DIVISOR: usize = 3;
 /// What is kept free of the budget: for socket buffers, and for what the rest may grow by between two measures.
 fn slack_bytes(budget_bytes: usize) -> usize {
     ((4 << 20) + budget_bytes / 20).min((64 << 20) + budget_bytes / 200)
+}
+
+/// The least budget in which a cache can work beside `kept_bytes` that cannot be evicted.
+pub fn least_budget_beside(kept_bytes: usize) -> usize {
+    let bytes = kept_bytes + 2 * MIN_LINE_BYTES;
+    bytes + slack_bytes(bytes)
 }
 
 /// The part of the slack that is for socket buffers.
@@ -137,40 +144,47 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    /// Records a measure, and returns how much of the budget is not for lines and buffers.
-    /// The budget may be less than the `most_bytes` that the user has allowed.
-    pub fn record(
-        &self,
-        [budget_bytes, most_bytes]: [usize; 2],
-        measure: &Measure,
-        other_bytes: usize,
-        socket_bytes: usize,
-    ) -> usize {
-        let size = measure.size;
-        let total_bytes = measure.local_bytes().max(size.peak_bytes);
+    pub fn record(&self, measure: &Measure, other_bytes: usize) {
         self.other.set(other_bytes);
-        self.page_tables.set(size.page_table_bytes);
+        self.page_tables.set(measure.size.page_table_bytes);
         self.sockets.set(measure.socket_bytes);
-        self.total.set(total_bytes);
+        self.total.set(measure.local_bytes().max(measure.size.peak_bytes));
+    }
 
-        if total_bytes > most_bytes && !self.has_said_excess.swap(true, Relaxed) {
-            let mib = |bytes: usize| bytes.div_ceil(1 << 20);
-            sys::post(format_args!(
-                "this job has exceeded its --local-memory of {} MiB, and goes on with {} MiB. These cannot be evicted: \
-                 {} MiB of stacks, global variables, code, mapped files and metadata, {} MiB of page tables, {} MiB of \
-                 socket buffers, and {} MiB for far memory to pass through. Raise --local-memory, or move large arrays \
-                 to the heap",
-                mib(most_bytes),
-                mib(total_bytes),
-                mib(other_bytes),
-                mib(size.page_table_bytes),
-                mib(measure.socket_bytes),
-                mib(MIN_LINE_BYTES),
-            ));
+    /// Says so, once, if the `total_bytes` of the recorded measure are beyond the bound.
+    pub fn check(&self, total_bytes: usize, bound_bytes: usize, stuck_bytes: usize) {
+        if total_bytes <= bound_bytes || self.has_said_excess.swap(true, Relaxed) {
+            return;
         }
+        let mib = |bytes: usize| bytes.div_ceil(1 << 20);
+        let (stuck, cure) = match mib(stuck_bytes) {
+            0 => (String::new(), "move large arrays to the heap"),
+            mib => (
+                format!(
+                    "{mib} MiB that are pinned for a device (io_uring_register, direct I/O, RDMA) or hold a robust \
+                     mutex or a futex that is in use, "
+                ),
+                "pin less",
+            ),
+        };
+        sys::post(format_args!(
+            "this job has exceeded its --local-memory of {} MiB, and goes on with {} MiB. These cannot be evicted: \
+             {stuck}{} MiB of stacks, global variables, code, mapped files and metadata, {} MiB of page tables, {} MiB \
+             of socket buffers, and {} MiB for far memory to pass through. Raise --local-memory, or {cure}",
+            mib(bound_bytes),
+            mib(total_bytes),
+            mib(self.other.bytes()),
+            mib(self.page_tables.bytes()),
+            mib(self.sockets.bytes()),
+            mib(MIN_LINE_BYTES),
+        ));
+    }
+
+    /// Allows replies their room, and returns how much of the budget is not for lines and buffers, by the recorded measure.
+    pub fn set_aside(&self, budget_bytes: usize, socket_bytes: usize) -> usize {
         self.replies.allowed_bytes.store(socket_bytes.max(socket_share(budget_bytes).bytes), Relaxed);
-        let kernel_bytes = size.page_table_bytes + socket_bytes.saturating_sub(socket_share(budget_bytes).bytes);
-        other_bytes + kernel_bytes + slack_bytes(budget_bytes)
+        let kernel_bytes = self.page_tables.bytes() + socket_bytes.saturating_sub(socket_share(budget_bytes).bytes);
+        self.other.bytes() + kernel_bytes + slack_bytes(budget_bytes)
     }
 }
 

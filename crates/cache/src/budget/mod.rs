@@ -3,6 +3,7 @@
 //! Memory is *charged* before it is touched and *refunded* after it is gone, so the charge is never below the truth.
 //! A whole line's charge travels with its huge page, from the pool into a line and back.
 
+pub mod crowding;
 pub mod footprint;
 pub mod grants;
 pub mod slots;
@@ -17,6 +18,7 @@ use farside_governor::paging::victims::{Need, QueueEntry, Queues, Rank, Victim};
 use farside_governor::processes::Hunger;
 
 use crate::address::{FAR_BYTES, LineId};
+use crate::budget::crowding::Crowding;
 use crate::budget::footprint::{Footprint, MIN_LINE_BYTES, Measure, Replies};
 use crate::budget::grants::Grants;
 use crate::budget::slots::{Kind, Slots};
@@ -68,6 +70,7 @@ struct Ledger {
     pool: Vec<Frame>,
     slots: Slots,
     queues: Queues<LineId>,
+    crowding: Crowding,
 }
 
 impl Ledger {
@@ -97,13 +100,15 @@ pub(crate) struct Budget {
     /// Boxed, so that its writes stay off the memory that every loop reads as it starts.
     ledger: Box<Lock<Ledger>>,
     counts: Box<Counts>,
-    /// The bound on the whole process.
+    /// What the whole process may have.
     total_bytes: AtomicUsize,
-    /// The highest that it has been.
+    /// It warns beyond this, which is no less.
+    bound_bytes: AtomicUsize,
+    /// The highest that either has been.
     highest_bytes: AtomicUsize,
-    /// What the rest of the process leaves of the bound.
+    /// What the rest of the process leaves of the total.
     left_bytes: AtomicUsize,
-    /// The most that may be charged: what is left, but never less than is borrowed and lines need.
+    /// The most that may be charged: what is left, but never less than is borrowed, is conceded to stuck lines, and lines need.
     capacity_bytes: AtomicUsize,
     /// How many measures have been applied.
     measures: AtomicUsize,
@@ -146,6 +151,7 @@ impl Budget {
             ledger: Box::new(Lock::new(Ledger { slots: Slots::new(region.range()), ..Ledger::default() })),
             counts: Box::default(),
             total_bytes: AtomicUsize::new(config.budget_bytes),
+            bound_bytes: AtomicUsize::new(config.budget_bytes),
             highest_bytes: AtomicUsize::new(config.budget_bytes),
             left_bytes: AtomicUsize::new(0),
             capacity_bytes: AtomicUsize::new(0),
@@ -181,7 +187,8 @@ impl Budget {
     /// The frames' addresses set the limit. The sockets stay sized for the first total.
     pub fn set_total_bytes(&self, bytes: usize) {
         let bytes = bytes.min(self.config.max_budget_bytes);
-        self.highest_bytes.fetch_max(bytes, Relaxed);
+        let bound_bytes = self.bound_bytes.fetch_max(bytes, Relaxed).max(bytes);
+        self.highest_bytes.fetch_max(bound_bytes, Relaxed);
         self.total_bytes.store(bytes, Relaxed);
     }
 
@@ -238,19 +245,32 @@ impl Budget {
     /// Gives lines and buffers what a measure leaves of the budget. `other_bytes` and `socket_bytes` are the highest of
     /// the recent measures: the first is often measured too low, and the second comes in bursts.
     pub fn apply_measure(&self, measure: &Measure, other_bytes: usize, socket_bytes: usize) {
-        let limits = || [self.total_bytes(), self.highest_bytes()];
-        let fixed_bytes = || self.footprint.record(limits(), measure, other_bytes, socket_bytes);
+        let (bound_bytes, stuck_bytes) = (self.bound_bytes.load(Relaxed), self.counts.stuck_bytes.load(Relaxed));
+        self.footprint.record(measure, other_bytes);
+        // The kernel's peak shows what passes between two measures, but it may be from before the bound has fallen.
+        let peak_bytes = if bound_bytes == self.highest_bytes() { measure.size.peak_bytes } else { 0 };
+        self.footprint.check(measure.local_bytes().max(peak_bytes), bound_bytes, stuck_bytes);
+
+        let fixed_bytes = || self.footprint.set_aside(self.total_bytes(), socket_bytes);
         let standing = Standing {
             local_bytes: measure.local_bytes(),
             file_bytes: measure.size.file_bytes,
             fixed_bytes: fixed_bytes(),
             cached_bytes: measure.charged_bytes,
+            stuck_bytes,
             heap_bytes: self.committed_bytes(),
             is_starved: self.hunger.is_starved(),
             is_evicting: self.bytes_in(&[Rank::Writing]) > 0,
         };
-        (self.config.share)(standing).into_iter().for_each(|bytes| self.set_total_bytes(bytes));
-        self.set_capacity(self.total_bytes().saturating_sub(fixed_bytes()));
+        if let Some(share) = (self.config.share)(standing) {
+            self.bound_bytes.store(share.bound_bytes, Relaxed);
+            self.set_total_bytes(share.bytes);
+        }
+        let (left_bytes, mut ledger) = (self.total_bytes().saturating_sub(fixed_bytes()), self.ledger.lock());
+        let room_bytes = left_bytes.saturating_sub(ledger.borrowed_bytes + MIN_LINE_BYTES);
+        ledger.crowding.observe(sys::now_ns(), stuck_bytes, room_bytes);
+        drop(ledger);
+        self.set_capacity(left_bytes);
         self.measures.fetch_add(1, SeqCst);
     }
 
@@ -280,7 +300,14 @@ impl Budget {
 
     fn set_capacity(&self, bytes: usize) {
         self.left_bytes.store(bytes, Relaxed);
-        self.capacity_bytes.store(bytes.max(self.ledger.lock().borrowed_bytes + MIN_LINE_BYTES), Relaxed);
+        let ledger = self.ledger.lock();
+        let least_bytes = ledger.borrowed_bytes + ledger.crowding.conceded_bytes() + MIN_LINE_BYTES;
+        self.capacity_bytes.store(bytes.max(least_bytes), Relaxed);
+    }
+
+    /// Gives lines room beside the stuck ones, from the next measure on.
+    pub fn concede_to_stuck_lines(&self) {
+        self.ledger.lock().crowding.note_starvation();
     }
 
     /// Turns a charge into a smaller capacity, until the next measure sets that afresh.
@@ -369,9 +396,15 @@ impl Budget {
     /// Notes that `bytes` more are borrowed, unless that would be more than `most_eighths` of the capacity.
     pub fn begin_loan(&self, bytes: usize, most_eighths: usize) -> bool {
         let mut ledger = self.ledger.lock();
-        let (capacity_bytes, share_bytes) = (self.capacity_bytes(), self.capacity_bytes() / 8 * most_eighths);
+        let capacity_bytes = self.lendable_bytes(&ledger);
+        let share_bytes = capacity_bytes / 8 * most_eighths;
         let most_bytes = (share_bytes + ledger.granted_bytes).min(share_bytes.max(capacity_bytes - MIN_LINE_BYTES));
         self.lend(&mut ledger, bytes, most_bytes, share_bytes)
+    }
+
+    /// The capacity without what is conceded to stuck lines. Loans of that would raise the capacity, and so allow more loans.
+    fn lendable_bytes(&self, ledger: &Ledger) -> usize {
+        self.capacity_bytes().saturating_sub(ledger.crowding.conceded_bytes()).max(MIN_LINE_BYTES)
     }
 
     /// Lends up to `most_bytes` in all. Were nothing granted, that limit would be `ungranted_bytes`.
@@ -385,8 +418,9 @@ impl Budget {
 
     /// A loan for sectors, which may have all that lines can do without: their loops have no other way to run.
     pub fn begin_vital_loan(&self, bytes: usize) -> bool {
-        let most_bytes = self.capacity_bytes().saturating_sub(MIN_LINE_BYTES);
-        self.lend(&mut self.ledger.lock(), bytes, most_bytes, most_bytes)
+        let mut ledger = self.ledger.lock();
+        let most_bytes = self.lendable_bytes(&ledger).saturating_sub(MIN_LINE_BYTES);
+        self.lend(&mut ledger, bytes, most_bytes, most_bytes)
     }
 
     pub fn end_loan(&self, bytes: usize) {

@@ -24,6 +24,7 @@ use farside_store::lanes::{LaneGuard, Lanes, Purpose};
 use farside_store::{Class, LANE_WRITE_BYTES, Op, Unreachable};
 
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
+use crate::budget::crowding::PATIENCE_NS;
 use crate::budget::footprint::most_split_lines;
 use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
 use crate::config::Config;
@@ -40,8 +41,6 @@ use crate::table::Table;
 const METADATA_STEP_BYTES: usize = 128 << 10;
 /// How long a prefetch waits for write-backs to free a frame.
 const PREFETCH_WAIT_NS: u64 = 2_000_000;
-/// How long a demand finds nothing to evict, with no write in flight, before it gives up.
-const STUCK_NS: u64 = 10_000_000_000;
 /// What a cramped job's faults may take beyond the capacity. One system call may pin `UIO_MAXIOV` scattered pages before it
 /// lets go of any, and each needs a page table too.
 const OVERDRAFT_BYTES: usize = 2 * libc::UIO_MAXIOV as usize * PAGE_BYTES + LINE_BYTES;
@@ -178,7 +177,9 @@ impl Evictor {
             }
             let is_writing = self.budget.bytes_in(&[Rank::Writing]) > 0;
             match (need, wait.waited_ns()) {
-                (Need::Demand, STUCK_NS..) if !is_writing => self.end_if_all_is_stuck(),
+                (Need::Demand, PATIENCE_NS..) if !is_writing && self.is_all_stuck() => {
+                    self.budget.concede_to_stuck_lines()
+                }
                 (Need::Demand, _) => {}
                 (_, ..PREFETCH_WAIT_NS) if is_writing => {}
                 _ => return None,
@@ -376,17 +377,6 @@ impl Evictor {
     fn is_all_stuck(&self) -> bool {
         let stuck_bytes = self.budget.bytes_in(&[Rank::Stuck]);
         stuck_bytes > 0 && stuck_bytes == self.budget.bytes_in(&Rank::ALL)
-    }
-
-    /// Ends the job if no line can leave, and no memory can therefore be had.
-    fn end_if_all_is_stuck(&self) {
-        if self.is_all_stuck() {
-            self.config.end_with(
-                farside_abi::EXIT_REFUSED,
-                "all of the job's local memory has to stay local: it is pinned for a device (io_uring_register, direct \
-                 I/O, RDMA), or holds a robust mutex or a futex that is in use. Give the job a larger --local-memory",
-            );
-        }
     }
 }
 

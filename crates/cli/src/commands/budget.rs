@@ -59,7 +59,8 @@ pub fn run(options: &Options) -> Result<()> {
     );
     ensure!(
         answer.granted_bytes == answer.wanted_bytes,
-        "{name} now has {granted}, as it cannot evict enough for {wanted}: stacks, code and small processes stay local"
+        "{name} now has {granted}, as it cannot evict enough for {wanted}: stacks, code, pinned memory, small processes and what forked \
+         workers share stay local, and a stopped process evicts nothing"
     );
     match answer.ceiling_bytes.filter(|&max| max > answer.granted_bytes) {
         Some(max) => eprintln!("{name} now has {granted} of local memory, and may grow to {}.", show_size(max)),
@@ -81,14 +82,17 @@ fn find(wanted: &str, directory: &Directory) -> Result<JobRecord> {
     jobs.pop().with_context(|| format!("no running job is called {wanted}. `farside status` lists the jobs"))
 }
 
-/// Waits until the job's entry answers the order.
+/// Waits until the job's entry answers the order. That takes as long as the job goes on evicting, for this order or an earlier one.
 fn await_answer(job: &JobRecord, order: &BudgetOrder, directory: &Directory) -> Result<BudgetAnswer> {
-    let deadline = Instant::now() + ANSWER_TIME;
+    let mut deadline = Instant::now() + ANSWER_TIME;
     while Instant::now() < deadline {
         let jobs = directory.jobs().map_err(cluster::with_cure)?.leased;
-        let mut answers = jobs.into_iter().filter(|it| it.id == job.id).flat_map(|it| it.budget_answers);
-        if let Some(answer) = answers.find(|answer| answer.order == order.id) {
-            return Ok(answer);
+        for answer in jobs.into_iter().filter(|it| it.id == job.id).flat_map(|it| it.budget_answers) {
+            if answer.is_pending {
+                deadline = Instant::now() + ANSWER_TIME;
+            } else if answer.order == order.id {
+                return Ok(answer);
+            }
         }
         ensure!(!directory.has_exited(job.id).map_err(cluster::with_cure)?, "{} has ended", job.name);
         std::thread::sleep(POLL_INTERVAL);

@@ -275,6 +275,9 @@ pub struct BudgetAnswer {
     pub granted_bytes: u64,
     /// The job's `--local-memory-max` afterwards.
     pub ceiling_bytes: Option<u64>,
+    /// The job is still evicting, and a final answer will replace this one. Later orders wait meanwhile.
+    #[serde(default)]
+    pub is_pending: bool,
 }
 
 /// An operator's order to end a job.

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use farside_cache::{MIN_BUDGET_BYTES, Standing};
+use farside_cache::{MIN_BUDGET_BYTES, Share, Standing};
 use farside_launch::{Invitation, Member, ProcessSlot, SharedJobState};
 use farside_shelter::Step;
 use farside_store::Whole;
@@ -154,13 +154,23 @@ impl Job {
 }
 
 /// Tells the agent how the cache stands, and returns the share that it may use.
-pub(super) fn exchange(standing: Standing) -> Option<usize> {
-    let Job { place: Place { slot, inherited_bytes, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
+pub(super) fn exchange(standing: Standing) -> Option<Share> {
+    let Job { place: Place { job_state, slot, inherited_bytes, has_far_children, .. }, cache, store, older, .. } =
+        JOB.get()?;
     // Such a worker is outside the budget.
     if older.is_some() && !has_far_children {
         return None;
     }
-    let Standing { local_bytes, file_bytes, fixed_bytes, cached_bytes, heap_bytes, is_starved, is_evicting } = standing;
+    let Standing {
+        local_bytes,
+        file_bytes,
+        fixed_bytes,
+        cached_bytes,
+        stuck_bytes,
+        heap_bytes,
+        is_starved,
+        is_evicting,
+    } = standing;
     slot.is_starved.store(is_starved, SeqCst);
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     slot.activity.store(activity, SeqCst);
@@ -169,15 +179,17 @@ pub(super) fn exchange(standing: Standing) -> Option<usize> {
         (&slot.file_bytes, file_bytes),
         (&slot.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
         (&slot.cached_bytes, cached_bytes),
+        (&slot.stuck_bytes, stuck_bytes),
         (&slot.heap_bytes, heap_bytes),
     ] {
         figure.store(bytes as u64, SeqCst);
     }
     slot.idle_measures.fetch_add(u64::from(!is_evicting), SeqCst);
-    usize::try_from(slot.share_bytes.load(SeqCst))
-        .ok()
-        .filter(|&bytes| bytes > 0)
-        .map(|bytes| bytes + fixed_bytes.min(*inherited_bytes))
+    let share_bytes = usize::try_from(slot.share_bytes.load(SeqCst)).ok().filter(|&bytes| bytes > 0)?;
+    Some(Share {
+        bytes: share_bytes + fixed_bytes.min(*inherited_bytes),
+        bound_bytes: usize::try_from(job_state.bound_bytes()).ok()? + inherited_bytes,
+    })
 }
 
 pub(super) fn ask_for_members() -> Option<Vec<Member>> {

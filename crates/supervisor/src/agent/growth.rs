@@ -14,7 +14,7 @@ const MAX_PATIENCE: Duration = Duration::from_secs(640);
 const MIN_LOAN_BYTES: u64 = 16 << 20;
 
 /// One look at the job and its machine.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Observation {
     /// Since the look before.
     pub elapsed: Duration,
@@ -23,6 +23,10 @@ pub struct Observation {
     pub shortfall_bytes: u64,
     /// The part of the budget that is in use.
     pub used_bytes: u64,
+    /// The job has been measured to have more than its budget.
+    pub is_over_budget: bool,
+    /// The least budget that holds what the job cannot evict, and a cache.
+    pub least_bytes: u64,
     /// The highest budget that the machine has room for now.
     pub possible_bytes: u64,
 }
@@ -64,6 +68,9 @@ impl Growth {
 
     pub fn observe(&mut self, seen: Observation) {
         let Some(ceiling_bytes) = self.ceiling_bytes else { return };
+        // The floor raises the budget only of a job that is beyond it anyway, and only if the machine has room.
+        let most_floor_bytes = if seen.is_over_budget { self.bytes.max(seen.possible_bytes) } else { self.bytes };
+        let floor_bytes = seen.least_bytes.min(most_floor_bytes);
         // It is measured from what is in use, so it stands still while the job fills what it has just been given.
         let wanted_bytes = seen.used_bytes + (seen.used_bytes / 4).max(seen.shortfall_bytes / 4 * 5);
         self.calm = if seen.is_thrashing { Duration::ZERO } else { self.calm + seen.elapsed };
@@ -79,7 +86,15 @@ impl Growth {
             self.calm = Duration::ZERO;
             self.has_given_back = true;
         }
-        self.bytes = self.bytes.min(ceiling_bytes).min(seen.possible_bytes).max(self.base_bytes);
+        self.bytes = self.bytes.min(seen.possible_bytes).max(floor_bytes).min(ceiling_bytes).max(self.base_bytes);
+    }
+
+    /// Call it after the budget has fallen, with the one that the job has come down to. One that stopped short is seldom asked again.
+    pub fn note_reached(&mut self, bytes: u64) {
+        if bytes > self.bytes {
+            self.bytes = bytes;
+            self.patience = MAX_PATIENCE.min(4 * self.patience);
+        }
     }
 }
 
@@ -94,7 +109,14 @@ mod tests {
         let second = |_: &u32| {
             let (used_bytes, shortfall_bytes) = (growth.bytes(), needed_bytes.saturating_sub(growth.bytes()));
             let (elapsed, is_thrashing) = (Duration::from_secs(1), shortfall_bytes > 0);
-            growth.observe(Observation { elapsed, is_thrashing, shortfall_bytes, used_bytes, possible_bytes });
+            growth.observe(Observation {
+                elapsed,
+                is_thrashing,
+                shortfall_bytes,
+                used_bytes,
+                possible_bytes,
+                ..Observation::default()
+            });
             is_thrashing
         };
         (0..seconds).filter(second).count()
@@ -115,6 +137,24 @@ mod tests {
         assert!(run(&mut growth, 3600, 8 * GIB, 64 * GIB) <= 10);
         assert_eq!(run(&mut growth, 2 * 3600, GIB, 64 * GIB), 0);
         assert_eq!(growth.bytes(), 4 * GIB);
+    }
+
+    #[test]
+    fn a_job_grows_to_hold_what_it_cannot_evict_and_keeps_that() {
+        let mut growth = Growth::new(4 * GIB, Some(16 * GIB));
+        let calm = Observation {
+            elapsed: MAX_PATIENCE,
+            least_bytes: 6 * GIB,
+            possible_bytes: 64 * GIB,
+            ..Observation::default()
+        };
+        let looks =
+            [calm, Observation { is_over_budget: true, ..calm }, calm, Observation { possible_bytes: GIB, ..calm }];
+        let budget_after = |seen| {
+            growth.observe(seen);
+            growth.bytes() / GIB
+        };
+        assert_eq!(looks.map(budget_after), [4, 6, 6, 6]);
     }
 
     #[test]

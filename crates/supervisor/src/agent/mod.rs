@@ -10,7 +10,8 @@ pub(crate) mod fencing;
 pub(crate) mod freeing;
 pub(crate) mod growth;
 pub mod guardian;
-pub(crate) mod monitoring;
+pub(crate) mod lowering;
+mod monitoring;
 pub(crate) mod permit;
 pub(crate) mod reach;
 pub(crate) mod replacing;
@@ -306,6 +307,7 @@ impl Agent {
             sizing: pages.read(Key::Sizing).unwrap_or_else(first),
             orders: self.directory.watch_budget(id),
             job_state: tree.job_state(),
+            census: tree.census(),
             listing: listing.clone(),
             watch: self.watch.clone(),
             audience: self.audience.clone(),

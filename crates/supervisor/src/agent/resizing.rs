@@ -1,9 +1,9 @@
 //! Changes a running job's budget: on the order of `farside budget`, and [by itself](super::growth) under a ceiling.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use farside_cache::MIN_BUDGET_BYTES;
 use farside_cluster::admission::listing::Listing;
 use farside_cluster::directory::{BudgetAnswer, BudgetOrder, JobWatch};
 use farside_cluster::values::show_size;
@@ -12,12 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use super::budget;
 use super::growth::{Growth, Observation};
-use super::tree::Audience;
+use super::lowering::{Lowering, least_budget_beside};
+use super::tree::{Audience, Census};
 use super::watch::Watch;
 use crate::os::checkpoint::{Checkpoint, Key};
 
 /// The job reports this often.
 const PERIOD: Duration = Duration::from_millis(500);
+/// While a budget is being lowered, a look is followed by a pause of this many times as long, or of this long at least.
+const PAUSE_FACTOR: u32 = 4;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 
 /// What an agent leaves to its successor.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,6 +35,7 @@ pub struct Resizer {
     pub sizing: Sizing,
     pub orders: JobWatch,
     pub job_state: &'static SharedJobState,
+    pub census: Arc<Census>,
     pub listing: Listing,
     pub watch: Watch,
     pub audience: Audience,
@@ -55,7 +60,8 @@ impl Resizer {
                     }
                 }
                 let before_bytes = self.sizing.growth.bytes();
-                self.follow_need(std::mem::replace(&mut looked_at, Instant::now()).elapsed());
+                self.follow_need(looked_at.elapsed());
+                looked_at = Instant::now();
                 let bytes = self.sizing.growth.bytes();
                 // Small steps go unsaid, and so do those after each try to give memory back.
                 if bytes > before_bytes.max(said_bytes + said_bytes / 2) {
@@ -70,22 +76,43 @@ impl Resizer {
     fn obey(&mut self, order: &BudgetOrder) {
         let present_bytes = self.sizing.growth.bytes();
         let wanted_bytes = order.size.bytes_from(present_bytes);
-        let least_bytes = self.least_bytes().min(present_bytes);
-        let bytes = wanted_bytes.min(budget::max_bytes().max(present_bytes)).max(least_bytes);
+        let mut answer = BudgetAnswer {
+            order: order.id,
+            wanted_bytes,
+            granted_bytes: wanted_bytes,
+            ceiling_bytes: order.ceiling_bytes,
+            is_pending: true,
+        };
+        let bytes = if wanted_bytes < present_bytes {
+            self.listing.edit(|record| record.budget_answers.push(answer));
+            self.lower(present_bytes, wanted_bytes)
+        } else {
+            wanted_bytes.min(budget::max_bytes().max(present_bytes))
+        };
         // Under its old ceiling, a job that thrashes would undo a lowering within a second.
         let kept_ceiling_bytes = self.sizing.growth.ceiling_bytes().filter(|_| wanted_bytes >= present_bytes);
         self.sizing.growth = Growth::new(bytes, order.ceiling_bytes.or(kept_ceiling_bytes));
-        let ceiling_bytes = self.sizing.growth.ceiling_bytes();
-        self.sizing.obeyed.push(BudgetAnswer { order: order.id, wanted_bytes, granted_bytes: bytes, ceiling_bytes });
+        (answer.granted_bytes, answer.ceiling_bytes, answer.is_pending) =
+            (bytes, self.sizing.growth.ceiling_bytes(), false);
+        self.sizing.obeyed.push(answer);
         self.publish();
         self.audience.say(format!("{} has set this job's --local-memory to {}", order.by, show_size(bytes)));
     }
 
-    /// What the job's processes cannot evict, and room for a cache beside that.
-    fn least_bytes(&self) -> u64 {
-        let slots = self.job_state.slots.iter();
-        let kept = slots.map(|slot| slot.local_bytes.load(SeqCst).saturating_sub(slot.cached_bytes.load(SeqCst)));
-        (kept.sum::<u64>() + MIN_BUDGET_BYTES as u64 / 2).max(MIN_BUDGET_BYTES as u64)
+    /// Has the job evict towards `wanted_bytes`, and returns the budget that it has been measured to fit.
+    /// The checkpoint keeps the old one meanwhile, so a successor begins again.
+    fn lower(&self, present_bytes: u64, wanted_bytes: u64) -> u64 {
+        self.job_state.set_budget_bytes(wanted_bytes);
+        let (mut lowering, mut pause) = (Lowering::new(wanted_bytes), SHORTEST_PAUSE);
+        loop {
+            std::thread::sleep(pause);
+            let start = Instant::now();
+            // The pause stands for the time between two looks, so a job that was suspended has lost none of its patience.
+            if let Some(bytes) = lowering.observe(pause, self.census.measure()) {
+                return bytes.min(present_bytes);
+            }
+            pause = (PAUSE_FACTOR * start.elapsed()).clamp(SHORTEST_PAUSE, PERIOD);
+        }
     }
 
     fn follow_need(&mut self, elapsed: Duration) {
@@ -97,15 +124,21 @@ impl Resizer {
         });
         let before_bytes = self.sizing.growth.bytes();
         let used_bytes = before_bytes.saturating_sub(unused.sum());
-        let shortfall_bytes = self.watch.thrashers_shortfall_bytes();
+        let (shortfall_bytes, measure) = (self.watch.thrashers_shortfall_bytes(), self.census.recall());
         self.sizing.growth.observe(Observation {
             elapsed,
             is_thrashing: shortfall_bytes.is_some(),
             shortfall_bytes: shortfall_bytes.unwrap_or(0),
             used_bytes,
+            is_over_budget: measure.bytes > before_bytes,
+            least_bytes: least_budget_beside(measure.kept_bytes.saturating_sub(measure.file_bytes)),
             possible_bytes: budget::possible_bytes(used_bytes),
         });
-        if self.sizing.growth.bytes() != before_bytes {
+        let bytes = self.sizing.growth.bytes();
+        if bytes < before_bytes {
+            self.sizing.growth.note_reached(self.lower(before_bytes, bytes));
+        }
+        if bytes != before_bytes {
             self.publish();
         }
     }
@@ -113,6 +146,10 @@ impl Resizer {
     fn publish(&self) {
         self.checkpoint.write(Key::Sizing, &self.sizing, &[]);
         self.job_state.set_budget_bytes(self.sizing.growth.bytes());
+        // Under a ceiling, a job that passes its present budget grows.
+        if self.sizing.growth.ceiling_bytes().is_none() {
+            self.job_state.lower_bound_to_budget();
+        }
         let standing = self.orders.budget_orders(self.listing.record().id);
         self.listing.edit(|record| {
             record.local_memory_bytes = self.sizing.growth.bytes();

@@ -217,7 +217,6 @@ cases! {
         late_child_reads_what_has_not_changed late_child_reads_what_has_changed every_way_to_fork child_discards_memory
         child_in_the_same_memory_discards_it libc_state_on_the_heap remains_of_huge_pages_after_a_fork,
     refused:
-        pinning_more_than_the_budget "io_uring_register"
         own_robust_list "`set_robust_list`"
         fork_by_a_bare_instruction "`fork`"
         clone3_by_a_bare_instruction "`clone3`"

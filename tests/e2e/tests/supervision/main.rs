@@ -2,6 +2,7 @@
 
 mod agent_restarts;
 mod background_steps;
+mod budgets;
 mod endings;
 mod learning;
 mod rehearse;

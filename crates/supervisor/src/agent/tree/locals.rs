@@ -264,6 +264,25 @@ impl Locals {
         family_of(seated.iter().copied().chain(unseated).collect(), belongs).split_off(seated.len())
     }
 
+    /// By process id, the proportional sizes of each one's anonymous and of its shared memory.
+    fn sizes(&self, job_state: &SharedJobState, programs: &[u32]) -> BTreeMap<u32, [u64; 2]> {
+        let pids = if job_state.has_spawned() {
+            self.find(BTreeSet::from_iter(programs.iter().copied()), false)
+        } else {
+            Vec::new()
+        };
+        let size = |pid| {
+            let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
+            Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
+        };
+        pids.into_iter().chain(self.local_first()).filter_map(size).collect()
+    }
+
+    /// What they have at this moment, the newest included. A child that is on its way to `exec` may count its parent's memory again.
+    pub(super) fn measure_bytes(&self, job_state: &SharedJobState) -> u64 {
+        self.sizes(job_state, &self.living_programs()).values().flatten().sum()
+    }
+
     /// Starts the thread that measures them.
     pub fn watch(self: Arc<Self>, job_state: &'static SharedJobState) {
         let (mut before, mut named, mut pause) = (BTreeMap::<_, [_; 2]>::new(), BTreeSet::new(), SHORTEST_PAUSE);
@@ -272,17 +291,8 @@ impl Locals {
                 std::thread::sleep(pause);
                 let (start, programs) = (Instant::now(), self.living_programs());
                 job_state.newest_program.store(programs.last().copied().unwrap_or(0), Relaxed);
-                let pids = if job_state.has_spawned() {
-                    self.find(BTreeSet::from_iter(programs.clone()), false)
-                } else {
-                    Vec::new()
-                };
-                let size = |pid| {
-                    let parts = process_sizes(pid, "smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]);
-                    Some((pid, parts.or_else(|| Some([process_bytes(pid, "status", "RssAnon:")?, 0]))?))
-                };
                 let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
-                let now: BTreeMap<_, _> = pids.into_iter().chain(self.local_first()).filter_map(size).collect();
+                let now = self.sizes(job_state, &programs);
                 // Until its `exec`, a new child seems to have its parent's memory.
                 let lasting_bytes = |pid, old: u64, new: u64| if programs.contains(pid) { new } else { new.min(old) };
                 let lasting = || {

@@ -32,7 +32,7 @@ use crate::os::checkpoint::{Checkpoint, Key, Pages};
 use crate::os::mark::Mark;
 use crate::os::processes::{await_any, exit_status_of, handle_of, has_ended, resume_on_news};
 pub use audience::Audience;
-use census::Census;
+pub use census::{Census, Measure};
 use dividing::RoomWait;
 use ending::Ender;
 pub use locals::Locals;
@@ -128,9 +128,9 @@ impl Tree {
         let job_state = SharedJobState::map(&job_state_file)?;
         door.iter().for_each(|door| resume_on_news(&door.listener));
         Arc::clone(&locals).watch(job_state);
-        let census = Census::new(job_state);
+        let census = Census::new(job_state, Arc::clone(&locals), settings.has_far_children);
         if settings.has_far_children {
-            Arc::clone(&census).watch(Arc::clone(&locals), audience.clone());
+            Arc::clone(&census).watch(audience.clone());
         }
         quota::watch(&settings, audience.clone(), &job_state.ending);
         let ender = Ender::start(job_state, first.clone(), Arc::clone(&locals), audience.clone());
@@ -162,6 +162,10 @@ impl Tree {
 
     pub fn job_state(&self) -> &'static SharedJobState {
         self.job_state
+    }
+
+    pub fn census(&self) -> Arc<Census> {
+        Arc::clone(&self.census)
     }
 
     /// Goes on where an earlier agent has left off, if there was one.

@@ -1,0 +1,165 @@
+//! An order to lower a budget is met or fails, and never ends the job.
+
+use farside_e2e::{Cluster, Outcome, Program, Run, Running, Signal, command, skip, wait_until};
+use farside_launch::memory::process_bytes;
+use serde_json::Value;
+
+/// A job that runs `tests/programs/holder.c`.
+struct Holder {
+    job: Running,
+    cluster: Cluster,
+}
+
+impl Holder {
+    fn start(options: &[&str]) -> Self {
+        let cluster = Cluster::start(3, "512MiB");
+        let job = cluster.run(&[&["--name=holder"], options].concat(), Program::compile("holder.c", &[]).stock).start();
+        Self { job, cluster }
+    }
+
+    /// No two of a test's lines may be alike.
+    fn hold(&mut self, line: &str) {
+        self.job.send_line(line);
+        self.job.wait_for_output(&format!("{line}\n"));
+    }
+
+    fn order(&self, size: &str) -> Outcome {
+        self.cluster.farside(&["budget", "holder", size]).finish()
+    }
+
+    fn budget_mib(&self) -> u64 {
+        let status: Value = serde_json::from_str(&self.cluster.farside(&["status", "--json"]).success()).unwrap();
+        status["jobs"][0]["local_memory_bytes"].as_u64().unwrap() >> 20
+    }
+
+    /// Of the program and its children together.
+    fn size_mib(&self) -> u64 {
+        let output = self.job.stdout();
+        let children = output.lines().filter_map(|line| line.strip_prefix("pid ")?.parse().ok());
+        let sizes = children.chain([self.job.pid()]).map(|pid| process_bytes(pid, "smaps_rollup", "Pss:").unwrap());
+        sizes.sum::<u64>() >> 20
+    }
+
+    fn finish_within_its_budget(self) {
+        let outcome = self.job.finish();
+        assert!(outcome.status == 0 && !outcome.stderr.contains("exceeded"), "{outcome:?}");
+    }
+}
+
+fn may_pin() -> bool {
+    let mut stock = command(Program::compile("holder.c", &[]).stock).start();
+    stock.send_line("pinned 100");
+    let is_allowed = stock.finish().success() == "pinned 100\n";
+    if !is_allowed {
+        skip("io_uring may not pin so much");
+    }
+    is_allowed
+}
+
+#[test]
+fn a_lowered_budget_is_met_when_the_command_returns_and_small_blocks_keep_to_it() {
+    let mut holder = Holder::start(&["--local-memory=4GiB"]);
+    holder.hold("table 200");
+    holder.order("64MiB").success();
+    assert!(holder.size_mib() <= 64);
+    holder.hold("blocks 150");
+    assert!(holder.size_mib() <= 64);
+    holder.finish_within_its_budget();
+}
+
+#[test]
+fn a_child_that_is_forked_after_a_lowering_keeps_to_the_new_budget() {
+    let mut holder = Holder::start(&["--local-memory=2GiB"]);
+    holder.hold("table 300");
+    holder.order("128MiB").success();
+    holder.hold("child 0");
+    wait_until("the parent to make room", || holder.size_mib() <= 128);
+    holder.job.finish().success();
+}
+
+#[test]
+fn an_idle_child_gives_up_what_it_has_read_when_the_budget_falls() {
+    let mut holder = Holder::start(&["--local-memory=64MiB"]);
+    holder.hold("table 300");
+    holder.order("1GiB").success();
+    holder.hold("child 0");
+    assert!(holder.size_mib() > 250, "the raised budget has not reached the child");
+    holder.order("160MiB").success();
+    assert!(holder.size_mib() <= 160);
+    holder.finish_within_its_budget();
+}
+
+/// The job holds over 100 MiB in these ways, and cannot evict that.
+fn assert_lowering_stops_short(ways: &[&str]) {
+    let mut holder = Holder::start(&["--local-memory=1GiB"]);
+    for way in ways {
+        holder.hold(way);
+    }
+    holder.hold("table 200");
+    holder.order("64MiB").failure(1, &["cannot evict enough"]);
+    let budget_mib = holder.budget_mib();
+    assert!((100..200).contains(&budget_mib), "{budget_mib}");
+    holder.hold("check 0");
+    assert!(holder.size_mib() <= budget_mib);
+    holder.finish_within_its_budget();
+}
+
+#[test]
+fn an_order_stops_at_pinned_memory_and_the_job_goes_on() {
+    if may_pin() {
+        assert_lowering_stops_short(&["pinned 100"]);
+    }
+}
+
+#[test]
+fn an_order_stops_at_what_forked_workers_share() {
+    assert_lowering_stops_short(&["table 100", "child 10", "child 11"]);
+}
+
+#[test]
+fn an_order_to_a_stopped_program_fails_and_can_be_repeated() {
+    let mut holder = Holder::start(&["--local-memory=1GiB"]);
+    holder.hold("table 200");
+    // The program has measured itself once it has met an order.
+    holder.order("512MiB").success();
+    holder.job.signal(Signal::STOP);
+    holder.order("64MiB").failure(1, &["cannot evict enough"]);
+    holder.job.signal(Signal::CONT);
+    holder.order("64MiB").success();
+    holder.finish_within_its_budget();
+}
+
+#[test]
+fn a_job_warns_when_it_exceeds_a_budget_that_has_been_lowered() {
+    let mut holder = Holder::start(&["--local-memory=1GiB"]);
+    holder.hold("table 100");
+    holder.order("64MiB").success();
+    holder.hold("global 100");
+    holder.job.wait_for_output("exceeded its --local-memory of 64 MiB");
+    holder.job.finish().success();
+}
+
+#[test]
+fn a_job_that_pins_more_than_its_budget_warns_and_goes_on() {
+    if !may_pin() {
+        return;
+    }
+    let mut holder = Holder::start(&["--local-memory=48MiB"]);
+    holder.hold("pinned 100");
+    holder.hold("table 100");
+    holder.job.wait_for_output("pinned for a device");
+    assert!(holder.size_mib() <= 148);
+    holder.job.finish().success();
+}
+
+#[test]
+fn under_a_ceiling_a_job_grows_to_hold_its_pinned_memory() {
+    if !may_pin() {
+        return;
+    }
+    let mut holder = Holder::start(&["--local-memory=48MiB", "--local-memory-max=1GiB"]);
+    holder.hold("pinned 100");
+    holder.hold("table 100");
+    wait_until("the budget to hold the job", || holder.size_mib() <= holder.budget_mib());
+    holder.job.finish().success();
+}
