@@ -1,6 +1,6 @@
 # `farside budget` accepts a lower budget, and the job ends of it
 
-**Status:** open. Its reproducer is `tests/bugs/budget-order-ends-a-job-with-pinned-buffers`.
+**Status:** mended, since [budgets are measured](../budgets-are-measured.md).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,8 @@
 
 **Cause.** *Confirmed by reading.* `least_bytes` (crates/supervisor/src/agent/resizing.rs:85) takes all of `cached_bytes` for evictable, stuck lines too. crates/cache/src/eviction/mod.rs:382 then ends the job.
 
-**A fix of the kind.** Publish pinned bytes in the process slot, and never lower a share below them; or let the cache exceed a *lowered* share. `--local-memory-max`'s giving back (`follow_need`) does not look at them either.
+**Fix.** The order is answered by a measure, in which lines that could not be evicted count as kept.
 
-**At 902e5cdf.** It has no `farside budget`.
+**Test.** `budgets.rs`: `an_order_stops_at_pinned_memory…`.
+
+**Cost.** The command takes as long as the eviction, and 5 s more if it fails.

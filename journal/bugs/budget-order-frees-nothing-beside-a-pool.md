@@ -1,6 +1,6 @@
 # `farside budget` says that it has lowered a job with a forked pool, which keeps its memory
 
-**Status:** open. Its reproducer is `tests/bugs/budget-order-frees-nothing-beside-a-pool`.
+**Status:** mended, since [budgets are measured](../budgets-are-measured.md).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,8 @@
 
 **Cause.** *Confirmed by reading.* Workers keep the pages that they share with their parent, so the parent's eviction frees nothing. `least_bytes` (crates/supervisor/src/agent/resizing.rs:85) adds only the slots' figures, which leave out `inherited_bytes` and children without a slot. tree/census.rs:83 compares with the highest budget ever, so it is silent.
 
-**A fix of the kind.** Count the census's inherited and local bytes, or have workers adopt and evict those lines. `--local-memory-max`'s shrinking (`follow_need`) has the same blind spot.
+**Fix.** The order is answered by the sum of all processes' proportional sizes, so it fails here, with the size that was reached. Pages that two workers share still cannot be evicted. A lone worker adopts them once its parent has let go.
 
-**At 902e5cdf.** It has no `farside budget`.
+**Test.** `budgets.rs`: `an_order_stops_at_what_forked_workers_share`.
+
+**Cost.** The command takes as long as the eviction, and 5 s more if it fails.

@@ -1,6 +1,6 @@
 # `farside budget`, or the giving back under a ceiling, ends a job that has pinned memory
 
-**Status:** open. Its reproducer is `tests/bugs/lowered-budget-ends-a-job-with-pinned-memory`.
+**Status:** mended, since [budgets are measured](../budgets-are-measured.md).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,8 @@
 
 **Cause** crates/supervisor/src/agent/resizing.rs, *inferred*: `least_bytes` (line 85) counts pinned lines as cache, and `follow_need` (line 91) has no floor at all. The known end at pinned memory then strikes a job that had kept to its budget.
 
-**A fix of the kind** One floor, with all that cannot be evicted, for orders and for growth.rs. Under a ceiling, grow before ending.
+**Fix.** Orders and a ceiling's giving back both wait for a measure, and stop at what was reached. Under a ceiling, a job that is beyond its budget grows to hold what it cannot evict. Pinned memory [no longer ends any job](pinned-memory-ends-the-job.md).
 
-**At 902e5cdf** It has neither feature.
+**Test.** `budgets.rs`: `an_order_stops_at_pinned_memory…` and `under_a_ceiling_a_job_grows…`; one in `growth.rs`.
+
+**Cost.** A job that is ordered below its pinned memory crawls for 5 s.

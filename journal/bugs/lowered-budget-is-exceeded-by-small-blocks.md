@@ -1,6 +1,6 @@
 # After `farside budget` has lowered a budget, small blocks take the job far over it
 
-**Status:** open. Its reproducer is `tests/bugs/lowered-budget-is-exceeded-by-small-blocks`.
+**Status:** mended, since [budgets are measured](../budgets-are-measured.md).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,8 @@
 
 **Cause** (*confirmed* by the control). `crates/runtime/src/job/mod.rs:188` sizes the pool, which is never evicted, by the first budget. `least_bytes` (`agent/resizing.rs:85`) counts only what of it is in use at the order.
 
-**A fix of the kind.** Bound the pool's growth by the present budget. `idle_bytes` (`job/mod.rs:203`) has the same mistake. See also `lowered-budget-is-ignored-by-forked-children`.
+**Fix.** The heap asks for its allowances at each use: the pool, idle lines, plots and bitmaps. What the pool already holds stays, and counts against an order.
 
-**At 902e5cdf.** It has no `farside budget`.
+**Test.** `budgets.rs`: `a_lowered_budget_is_met_when_the_command_returns…`.
+
+**Cost.** A load and a few divisions for each span or run that is taken from the pool or given back.

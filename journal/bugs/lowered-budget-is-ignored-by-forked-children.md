@@ -1,6 +1,6 @@
 # After `farside budget` has lowered a budget, forked children use half of the old one, unannounced
 
-**Status:** open. Its reproducer is `tests/bugs/lowered-budget-is-ignored-by-forked-children`.
+**Status:** mended, since [budgets are measured](../budgets-are-measured.md).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -12,6 +12,8 @@
 
 **Cause.** *Confirmed by reading.* crates/supervisor/src/guardian/reads.rs:94 sizes windows by `settings.local_memory_bytes`, the first budget. agent/tree/census.rs:83 and cache/src/budget/mod.rs:241 warn only above the *highest* budget ever, so no excess over a lowered one is reported.
 
-**A fix of the kind.** Read `job_state.budget_bytes()`, and trim windows when that falls. The first budget is also used in runtime/src/fork/mod.rs:375, job/meter.rs:43, mappings/flags.rs:49, mappings/reservations.rs:56 and agent/tree/mod.rs:126.
+**Fix.** The settings no longer hold a budget. The guardian reads the present one, and cuts back idle windows too. Warnings go by the bound, which follows the budget down.
 
-**At 902e5cdf.** It has no `farside budget`.
+**Test.** `budgets.rs`: `a_child_that_is_forked_after_a_lowering…`, `an_idle_child_gives_up…` and `a_job_warns_when_it_exceeds…`.
+
+**Cost.** None.
