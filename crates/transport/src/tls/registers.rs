@@ -16,3 +16,20 @@ pub(super) fn leaving_no_key<T>(work: impl FnOnce() -> T) -> T {
     }
     result
 }
+
+/// Clears the sixteen further registers of AVX-512. The C library's `memcpy` moves keys through those, and little else uses them.
+pub(super) fn clear_further_registers() {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512f") {
+        // SAFETY: the processor has them, and any call may change them.
+        unsafe {
+            std::arch::asm!(
+                ".irp n, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31",
+                "vpxord zmm\\n, zmm\\n, zmm\\n",
+                ".endr",
+                clobber_abi("C"),
+                options(nostack, preserves_flags)
+            );
+        }
+    }
+}

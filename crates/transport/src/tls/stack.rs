@@ -8,7 +8,7 @@ use std::ptr;
 
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 
-use super::registers::leaving_no_key;
+use super::registers::{clear_further_registers, leaving_no_key};
 
 /// Five times what an unoptimised build needs.
 const STACK_BYTES: usize = 256 << 10;
@@ -30,6 +30,7 @@ pub(super) fn on_own_stack<T>(work: impl FnOnce() -> T) -> T {
     let outcome = unsafe {
         psm::on_stack(stack.bottom(), STACK_BYTES, || leaving_no_key(|| catch_unwind(AssertUnwindSafe(work))))
     };
+    clear_further_registers();
     drop(stack);
     IS_HANDLING_KEYS.set(false);
     outcome.unwrap_or_else(|panic| resume_unwind(panic))
@@ -77,5 +78,30 @@ impl Drop for Stack {
                 Self::Allocated(block) => drop(Box::from_raw(block)),
             }
         }
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+
+    const KEY: [u8; 16] = *b"sixteen byte key";
+
+    #[test]
+    fn a_key_that_was_moved_stays_in_no_register() {
+        #[repr(align(64))]
+        struct Saved([u8; 4096]);
+        /// The parts of the state that SSE, AVX and AVX-512 have.
+        const VECTOR_PARTS: u32 = 0xe6;
+        let (keys, mut moved, mut saved) = ([KEY; 32], [[0; 16]; 32], Saved([0; 4096]));
+        on_own_stack(|| black_box(&mut moved[..]).copy_from_slice(black_box(&keys[..])));
+        // SAFETY: the area has the size and the alignment that the instruction needs for those parts.
+        unsafe {
+            std::arch::asm!("xsave [{}]", in(reg) &raw mut saved, in("eax") VECTOR_PARTS, in("edx") 0, options(nostack));
+        }
+        assert_eq!(moved, keys);
+        assert!(!saved.0.chunks(KEY.len()).any(|register| register == KEY));
     }
 }
