@@ -83,8 +83,8 @@ pub struct Held {
     pub epoch: Epoch,
     /// Of two copies in one epoch, the one that is behind may have lost writes, or only lack some that never completed.
     pub version: Version,
-    /// The latest that the job has named to this copy. So many writes have completed.
-    pub jobs_version: Version,
+    /// It is complete, and is being brought up to date where it lies.
+    pub is_refreshing: bool,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by
@@ -93,10 +93,12 @@ pub struct Held {
 }
 
 impl Held {
-    /// Whether it lacks a write that `other` knows to have completed. No sound copy does, unless the job has written since it was looked at.
-    pub fn has_lost_writes(&self, other: &Self) -> bool {
+    /// Whether it lacks a write of its epoch that `other` has. Only the job knows whether that write has completed.
+    ///
+    /// Writes of earlier epochs do not count: the fence or the pull that brought a copy into this one has seen to those.
+    pub fn lags_behind(&self, other: &Self) -> bool {
         let are_complete = self.condition.is_complete() && other.condition.is_complete();
-        are_complete && self.epoch == other.epoch && self.version < other.jobs_version
+        are_complete && self.epoch == other.epoch && self.version.max(Version::start_of(self.epoch)) < other.version
     }
 }
 

@@ -23,7 +23,7 @@
 //! 5. **A slab that any lender knows to be released is dropped,** and not repaired. Its id is never used again.
 //!    So is a whole heap that any lender knows to have ended.
 //! 6. **A clone has its source's [version](farside_wire::Version),** so the job knows one that comes from a lender whose memory has gone back.
-//!    Among the copies of one epoch, caretakers keep and clone those with the latest version. They count none that [has lost writes](Held::has_lost_writes).
+//!    Among the copies of one epoch, caretakers count none that [lags](Held::lags_behind) behind another. They refresh it.
 //!
 //! A wrong belief that a job or a lender is away costs some copying, and the job a fence.
 
@@ -238,7 +238,7 @@ pub fn last_copy_bytes(own: &Stock, others: &[&Stock], counts: impl Fn(&Stock) -
         // A job that both hear checks its copies by itself, and may have written since the other was asked.
         let is_tended = own.is_heard && stock.is_heard;
         for copy in &stock.copies {
-            let is_old = !is_tended && own_copies.get(&copy.slab).is_some_and(|own| copy.has_lost_writes(own));
+            let is_old = !is_tended && own_copies.get(&copy.slab).is_some_and(|own| copy.lags_behind(own));
             let epoch = newest.entry(copy.slab).or_insert(None);
             *epoch = (copy.condition.is_complete() && !copy.is_doomed && !is_old).then_some(copy.epoch).max(*epoch);
         }
@@ -280,7 +280,7 @@ mod tests {
                     bytes: SLAB_UNIT_BYTES,
                     epoch: Epoch(0),
                     version: Version(0),
-                    jobs_version: Version(0),
+                    is_refreshing: false,
                     condition,
                     is_doomed: false,
                 }],
@@ -318,10 +318,9 @@ mod tests {
     }
 
     #[test]
-    fn a_stopping_lender_counts_on_a_copy_that_lacks_only_writes_in_flight_but_not_on_one_that_has_lost_any() {
-        let own = stock_after_writes(&[0, 1, 2, 2]);
+    fn a_stopping_lender_counts_on_no_copy_that_lacks_even_its_last_write() {
+        let (own, old) = (stock_after_writes(&[0, 1]), stock_after_writes(&[0]));
         assert_eq!(last_copy_bytes(&own, &[&stock_after_writes(&[0, 1])], |_| true), 0);
-        let old = stock_after_writes(&[0]);
         assert_eq!(last_copy_bytes(&own, &[&old], |_| true), SLAB_UNIT_BYTES);
         assert_eq!(last_copy_bytes(&old, &[&own], |_| true), 0);
 
@@ -331,9 +330,15 @@ mod tests {
     }
 
     #[test]
-    fn a_draining_lender_clones_its_copy_and_does_not_give_it_up_for_two_that_have_lost_writes() {
+    fn a_copy_does_not_lag_behind_one_that_was_pulled_from_it() {
+        let source = Held { epoch: Epoch(1), ..stock_after_writes(&[0, 1]).copies[0] };
+        assert!(!source.lags_behind(&Held { version: Version::start_of(Epoch(1)), ..source }));
+    }
+
+    #[test]
+    fn a_draining_lender_refreshes_two_copies_that_lack_its_last_write_before_it_gives_up_its_own() {
         let tasks_beside = |completed: &[u64]| {
-            let mut own = Stock { owed_bytes: Some(SLAB_UNIT_BYTES), ..stock_after_writes(&[0, 1, 2, 2]) };
+            let mut own = Stock { owed_bytes: Some(SLAB_UNIT_BYTES), ..stock_after_writes(&[0, 1]) };
             own.copies[0].condition = Condition::Marked;
             let empty = Stock { copies: Vec::new(), ..stock_after_writes(&[]) };
             let site = |(id, stock): (u16, Stock)| {
@@ -344,9 +349,11 @@ mod tests {
             let mut caretaker = Caretaker::new(LenderId(1));
             caretaker.handle_members(&Vec::from_iter(stocks.iter().map(|(member, _)| member.clone())));
             caretaker.begin_round(&[JOB], std::iter::empty(), true, Duration::ZERO).unwrap();
-            Vec::from_iter(caretaker.end_round(&stocks, Duration::ZERO).into_values().flatten().map(|it| it.task))
+            let requests = caretaker.end_round(&stocks, Duration::ZERO).into_iter();
+            Vec::from_iter(requests.flat_map(|(lender, all)| all.into_iter().map(move |it| (lender.0, it.task))))
         };
-        assert!(matches!(tasks_beside(&[0, 1])[..], [Task::Doom(.., true)]));
-        assert!(matches!(tasks_beside(&[0])[..], [Task::Clone(Pull { version: Version(4), .. })]));
+        assert!(matches!(tasks_beside(&[0, 1])[..], [(1, Task::Doom(.., true))]));
+        let tasks = tasks_beside(&[0]);
+        assert!(matches!(tasks[..], [(2, Task::Clone(Pull { version: Version(2), .. })), (3, Task::Clone(_))]));
     }
 }

@@ -84,12 +84,18 @@ impl Sighting {
         self.copies.iter().find(|&&(index, _)| index == site).map(|&(_, copy)| copy)
     }
 
-    /// All copies but those that are known to have lost writes.
+    /// The copies that may have lost writes.
+    fn lagging(&self) -> impl Iterator<Item = Holder> {
+        self.copies.iter().copied().filter(|(_, copy)| self.is_lagging(copy))
+    }
+
+    /// All other copies.
     fn sound(&self) -> impl Iterator<Item = Holder> + Clone {
-        self.copies
-            .iter()
-            .copied()
-            .filter(|(_, copy)| !self.copies.iter().any(|(_, other)| copy.has_lost_writes(other)))
+        self.copies.iter().copied().filter(|(_, copy)| !self.is_lagging(copy))
+    }
+
+    fn is_lagging(&self, copy: &Held) -> bool {
+        self.copies.iter().any(|(_, other)| copy.lags_behind(other))
     }
 
     fn complete(&self) -> impl Iterator<Item = Holder> + Clone {
@@ -148,7 +154,7 @@ impl<'a> Planner<'a> {
         if seen.copies.iter().any(|holder| self.is_tended_by_job(holder)) {
             return self.tidy_up(seen);
         }
-        self.is_busy |= seen.copies.iter().any(|(_, copy)| copy.condition == Condition::Cloning);
+        self.is_busy |= seen.copies.iter().any(|(_, copy)| copy.condition == Condition::Cloning || copy.is_refreshing);
         if let Some(copy) = seen.copy_at(self.own)
             && self.tend_own_copy(copy, seen)
         {
@@ -257,7 +263,19 @@ impl<'a> Planner<'a> {
     fn order_clones(&mut self, own: Held, seen: &Sighting) {
         self.clones += seen.newest().filter(|(_, copy)| copy.condition == Condition::Cloning).count();
         let mut hosts = self.hosts(seen.newest().filter(|(_, copy)| copy.condition != Condition::Marked));
-        let mut is_repair = self.hosts(seen.newest()).len() < 2;
+        // A job that is suspended while it writes leaves copies that lag. Refreshing those takes no room.
+        for (site, copy) in seen.lagging().filter(|(_, copy)| copy.epoch == own.epoch) {
+            let is_needed = hosts.len() < 2 && !hosts.contains(self.host(site));
+            let stays = copy.condition != Condition::Marked && !self.sites[site].is_leaving();
+            if !(is_needed && stays && (copy.is_refreshing || self.may_ask(site, seen))) {
+                continue;
+            }
+            if !copy.is_refreshing && !self.order_clone(own, site, Claim::Unpromised) {
+                return;
+            }
+            hosts.insert(self.host(site));
+        }
+        let mut is_repair = hosts.union(&self.hosts(seen.newest())).count() < 2;
         while hosts.len() < 2 && self.clones < MAX_CLONES {
             let Some((target, claim)) = self.choose_target(own.bytes, &hosts, is_repair, seen) else { return };
             if !self.order_clone(own, target, claim) {
@@ -351,7 +369,7 @@ impl<'a> Planner<'a> {
         };
         let offers = self.candidates(bytes, seen).filter(is_eligible).filter_map(|site| Some((site, offer(site)?)));
         let is_older = |&site: &usize| seen.newest().all(|(newest, _)| newest != site) && self.may_ask(site, seen);
-        let older = seen.complete().map(|(site, _)| site).filter(is_older).filter(is_eligible);
+        let older = seen.complete().chain(seen.lagging()).map(|(site, _)| site).filter(is_older).filter(is_eligible);
         let offers: Vec<_> = offers.chain(older.map(|site| (site, (4, Claim::Unpromised)))).collect();
         let staying = self.sites.iter().map(|site| site.member).filter(|member| hosts.contains(member.host.as_str()));
         let racks = BTreeSet::from_iter(staying.map(Member::rack));

@@ -170,7 +170,7 @@ impl<M> Ledger<M> {
                 arrived_bytes,
                 epoch: copy.epoch(),
                 version: copy.version.get(),
-                jobs_version: copy.jobs_version.get(),
+                is_refreshing: copy.is_complete() && copy.pull.lock().is_some(),
                 condition,
                 is_doomed,
             }

@@ -38,8 +38,6 @@ pub struct Replica<M> {
     first_epoch: Epoch,
     /// Counts the writes that it has admitted, on top of those that its source had.
     version: SharedVersion,
-    /// The latest that the job has named in a write or a fence.
-    jobs_version: SharedVersion,
     // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
     epoch: AtomicU32,
     is_complete: AtomicBool,
@@ -539,7 +537,6 @@ impl<M> Ledger<M> {
     fn verify(&mut self, job: JobId, slab: SlabId, floor: Epoch, version: Version) -> Option<Arc<Replica<M>>> {
         let copy = self.copy(job, slab).ok().filter(|copy| copy.is_good(floor))?;
         if !copy.is_behind(version) {
-            copy.jobs_version.raise_to(version);
             return Some(Arc::clone(copy));
         }
         tracing::warn!(%job, bytes = copy.bytes, "dropped a copy that has lost writes: was this machine resumed from a snapshot?");
@@ -585,7 +582,6 @@ impl<M> Ledger<M> {
             return Err(Status::WrongEpoch);
         }
         copy.version.count_write(epoch);
-        copy.jobs_version.raise_to(version);
         copy.writers.fetch_add(1, Ordering::Relaxed);
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
@@ -740,7 +736,6 @@ impl<M> Ledger<M> {
             bytes,
             first_epoch,
             version: SharedVersion::default(),
-            jobs_version: SharedVersion::default(),
             epoch,
             is_complete,
             is_frozen,

@@ -4,6 +4,7 @@
 //!
 //! A caretaker may also *refresh* a frozen copy from a later one. It gains only later bytes, so it stays complete in its own epoch
 //! throughout, and enters the later one at the end. That is needed, as only the job knows whether it has missed a write at all.
+//! The same goes for a copy that [lags](crate::caretaker::Held::lags_behind) within its epoch.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -66,7 +67,7 @@ impl<M> Ledger<M> {
         }
     }
 
-    /// Carries out a caretaker's order. An older copy is refreshed.
+    /// Carries out a caretaker's order. A copy that is older, or lags, is refreshed.
     pub(super) fn begin_clone(
         &mut self,
         job: JobId,
@@ -76,7 +77,7 @@ impl<M> Ledger<M> {
         let Ok(old) = self.copy(job, pull.slab).cloned() else {
             return self.create_for(job, pull, allocate).inspect(|copy| copy.freeze());
         };
-        if !old.is_complete() || old.epoch() >= pull.epoch {
+        if !old.is_complete() || (old.epoch(), old.version.get()) >= (pull.epoch, pull.version) {
             return None;
         }
         old.freeze();

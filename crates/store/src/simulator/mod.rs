@@ -134,6 +134,12 @@ fn an_orphaned_heap_is_repaired_parted_and_given_standbys_by_its_new_owner() {
     run_each(150..200, |seed| World::new(seed).in_racks().run_orphaned(seed));
 }
 
+#[test]
+fn caretakers_refresh_lagging_copies_and_no_lender_may_stop_on_the_strength_of_one() {
+    let tally = run_each(0..100, |seed| World::new(seed).run_suspended_beside_lagging_copies());
+    assert!(tally.contains_key("writes were lost") && tally.contains_key("a lender could not stop"), "{tally:#?}");
+}
+
 /// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md.
 #[test]
 #[should_panic(expected = "failed, of")]

@@ -614,28 +614,12 @@ impl World {
             }
             rounds.step(index, &mut self.lenders, &mut self.network);
         }
-        if !self.has_stale_copies {
-            self.check_that_no_copy_seems_old();
-        }
         if self.absence().awaits_repair && self.seems_repaired() {
             self.absence().awaits_repair = false;
         }
         let hosts = if self.absence().awaits_repair || self.has_stale_copies { 1 } else { 2 };
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
             self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
-        }
-    }
-
-    /// A sound copy that was taken for one from a snapshot would keep a stopping lender from leaving.
-    fn check_that_no_copy_seems_old(&self) {
-        // Taking stock is too costly for every step.
-        if !self.network.now.as_millis().is_multiple_of(16) {
-            return;
-        }
-        let mut copies = Vec::from_iter(self.lenders.iter().flat_map(|lender| lender.ledger.stock(JOB).copies));
-        copies.sort_by_key(|copy| copy.slab);
-        for copies in copies.chunk_by(|one, other| one.slab == other.slab) {
-            assert!(copies.iter().all(|it| !copies.iter().any(|other| it.has_lost_writes(other))), "{copies:?}");
         }
     }
 

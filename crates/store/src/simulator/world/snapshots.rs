@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use farside_lender::caretaker::Held;
+use farside_lender::caretaker::{Held, last_copy_bytes};
 use farside_lender::ledger::Ledger;
 use farside_wire::control::Command;
 use farside_wire::{Epoch, Version};
@@ -43,6 +43,45 @@ impl World {
     /// The machine is resumed while the first writes that it has lost are still in flight, so that others can make up their count.
     pub fn run_with_a_lender_resumed_in_an_instant(self) -> Tally {
         self.run_with_a_snapshot(true)
+    }
+
+    /// The job is suspended in the middle of its writes, and in some seeds a lender is resumed from a snapshot that lacks the last.
+    /// Each lender in turn must soon be free to stop, and only when the others have all that has completed.
+    pub fn run_suspended_beside_lagging_copies(mut self) -> Tally {
+        self.wait_for_ever();
+        self.fill();
+        self.settle();
+        let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
+        let Some(index) = self.network.rng.choice(holders) else { return self.network.tally };
+        let snapshot = self.network.rng.bool().then(|| snapshot_of(&self.lenders[index]));
+        let time = Duration::from_millis(self.network.rng.choice([10, 30, 300]).unwrap());
+        self.work_for(time);
+        if snapshot.is_some() {
+            self.wait_until("the job to have had its replies", |world| world.submitted.is_empty());
+        }
+        self.suspend(Duration::MAX);
+        if let Some(snapshot) = snapshot {
+            self.resume(index, snapshot);
+        }
+        self.wait_until("all lenders to be free to stop", |world| {
+            let stocks = Vec::from_iter(world.lenders.iter().map(|lender| lender.ledger.stock(JOB)));
+            let mut are_all_free = stocks.iter().all(|stock| !stock.is_heard);
+            for own in (0..stocks.len()).filter(|&own| !stocks[own].is_heard) {
+                let others = Vec::from_iter((0..stocks.len()).filter(|&it| it != own).map(|it| &stocks[it]));
+                if last_copy_bytes(&stocks[own], &others, |_| true) > 0 {
+                    world.network.count("a lender could not stop");
+                    are_all_free = false;
+                    continue;
+                }
+                for model in world.live_models() {
+                    world.check_hosts(model, &world.models[model].completed, 1, |lender| lender != own);
+                }
+            }
+            are_all_free
+        });
+        self.suspend(self.network.now);
+        self.work_for(Duration::from_secs(1));
+        self.recover()
     }
 
     fn run_with_a_snapshot(mut self, is_instant: bool) -> Tally {
