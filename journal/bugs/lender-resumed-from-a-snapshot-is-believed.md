@@ -28,4 +28,20 @@
   So the machine has to crash, and be back, while writes are in flight that are as old as the slab's first after the snapshot. We had taken that for too narrow to meet, but the first form of the simulator's story, in which a resumption takes no time, read old values in 3 of 300 seeds.
   That form is kept as a test that is expected to fail. A digest of the writes would close the race, but needs a version for each copy and a list of recent digests beside it.
 - A copy that comes back from before its move takes up room until its slab is released or the job ends.
-- Only the job knows its latest version. While it is suspended, `farside status` counts an old copy as one of two, and so do the lenders [unless the other copy exposes it](stopping-lender-counts-on-a-resumed-copy.md). If the other is lost then, the job ends with 69 when it needs that slab, and reads nothing old.
+- Beside a suspended job, caretakers [refresh an old copy](stopping-lender-counts-on-a-resumed-copy.md) from the other. If that is lost first, the job ends with 69 when it needs that slab, and reads nothing old.
+
+### Why no number closes the race
+
+With *k* writes to a slab in flight, any subset of them may have completed, and the copy may hold any other subset. The copy is good if the first is contained in the second.
+Sound copies often hold more than has completed, so a test for equality, such as a digest's, would refuse those. And a test of containment needs *k* bits in the request, whatever the encoding.
+So every cure either names the writes, makes the order total, or has each copy keep its own history. None was built. These were worked through:
+
+| Cure | Why it is exact | What every job would pay |
+|---|---|---|
+| Number the writes, and complete them in order | What has completed is a prefix | One thread's write waits for another's, which may be asleep. The store's lanes exist to rule that out |
+| Number them, and serve a read only if the copy has all up to the highest that has completed | The same | The same wait, but for reads |
+| Send the prefix, and a bitmap of the next 64 | It names the set | 12 more bytes in each part of a bundle, and a lock for each write at both ends. A slab's 65th write waits for its first |
+| Trust a read only if no write to its slab is in flight | The two sets are then equal | Page faults wait for write-backs |
+| Each acknowledgement gives the copy's count and a digest of its history, and requests name the latest | A history that has forked has another digest | No waits. But versions become a copy's own, in relays, fences, pulls, clones and the guardian, and each copy keeps a list of recent digests |
+
+The last is the one to build if machines come to be resumed within the time of one write. A write whose lender is silent, or whose connection breaks, is followed by a fence, and a fence exposes a copy that is behind.

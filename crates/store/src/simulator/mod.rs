@@ -463,6 +463,7 @@ const STORIES: &[Story] = &[
     ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
     ("data: resumed lender", |seed| World::new(seed).run_with_a_resumed_lender()),
     ("data: orphaned", |seed| World::new(seed).run_orphaned(seed)),
+    ("data: lagging copies", |seed| World::new(seed).run_suspended_beside_lagging_copies()),
     ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
     ("data: slow lender", |seed| World::new(seed).run_beside_slow_lenders(seed, 1, 1000)),
     ("capacity: plain", |seed| untallied(seed, capacity::run)),
