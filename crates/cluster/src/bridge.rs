@@ -18,7 +18,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::QUERY_TIMEOUT;
 
-/// Callers that have yet to say what they want. Each takes one of the agent's descriptors. Further ones are hung up on.
+/// Callers that have yet to say what they want. Each takes one of the agent's descriptors. Further ones get only its [`answer`],
+/// by which a lender knows that it should call again. So do those for which no bridge is free.
 const MAX_CALLERS: usize = 64;
 /// Each takes two descriptors. They are counted apart, so that questions are answered however many there are.
 const MAX_BRIDGES: usize = 64;
@@ -104,7 +105,7 @@ impl Bridge {
         let meant = (self.members)().into_iter().find(|member| bridge_pass(member.id, &self.secret) == pass);
         let address = meant.ok_or(io::ErrorKind::PermissionDenied)?.address;
         drop(place);
-        let _bridge = bridges.try_acquire().map_err(io::Error::other)?;
+        let Ok(_bridge) = bridges.try_acquire() else { return caller.write_all(&answer(self.job)).await };
         let mut lender = timeout(QUERY_TIMEOUT, TcpStream::connect(address)).await??;
         for stream in [&caller, &lender] {
             stream.set_nodelay(true)?;
@@ -164,6 +165,16 @@ mod tests {
         let mut answer = [0; 16];
         call(agent, &size_question(JOB, &secret())).read_exact(&mut answer).unwrap();
         assert_eq!(answer, [3, 4].map(u64::to_le_bytes).as_flattened());
+    }
+
+    #[test]
+    fn a_caller_can_tell_a_busy_agent_from_a_lost_lender() {
+        let (agent, lender) = start();
+        let bridge = |_| (call(agent, &bridge_pass(LENDER, &secret())), lender.accept().unwrap());
+        let _bridges = Vec::from_iter((0..MAX_BRIDGES).map(bridge));
+        let mut said = Vec::new();
+        call(agent, &bridge_pass(LENDER, &secret())).read_to_end(&mut said).unwrap();
+        assert_eq!(said, answer(JOB));
     }
 
     #[test]

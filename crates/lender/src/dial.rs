@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use farside_transport::{Stream, tcp};
 use farside_wire::handshake::{Caller, Role, Verdict};
-use farside_wire::{LenderId, Secret};
+use farside_wire::{JobId, LenderId, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec};
-use rustix::io::Errno;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::RecvFlags;
 use socket2::{Domain, SockRef, Socket, Type};
 
 /// A call that is unanswered after these times is joined by another. Linux repeats a lost packet of TCP's handshake only after
@@ -26,7 +27,7 @@ pub fn bridge_pass(lender: LenderId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES]
 }
 
 /// Connects to `lender`, over a [bridge](crate::repair::bridges) if one is given, and shakes hands.
-/// Every step, and every later read or write, fails after `timeout` of silence.
+/// Every step, and every later read or write, fails after `timeout` of silence. A bridge without a free place fails with `ResourceBusy`.
 pub(crate) fn dial(
     bridge: Option<SocketAddr>,
     lender: LenderId,
@@ -46,7 +47,12 @@ pub(crate) fn dial(
     socket.set_read_timeout(Some(timeout))?;
     socket.set_write_timeout(Some(timeout))?;
     if bridge.is_some() {
-        (&socket).write_all(&bridge_pass(lender, secret))?;
+        // A busy agent may hang up before the pass has come.
+        let sent = (&socket).write_all(&bridge_pass(lender, secret));
+        if is_bridge_busy(&socket).map_err(name_silence)? {
+            return Err(io::ErrorKind::ResourceBusy.into());
+        }
+        sent?;
     }
     let mut stream = Stream::new(socket);
     let (found, verdict) = stream.shake(&mut Caller::new(lender, role), secret).map_err(name_silence)?;
@@ -57,6 +63,13 @@ pub(crate) fn dial(
         (true, _) => Ok(stream),
         (false, _) => Err(io::Error::new(io::ErrorKind::AddrInUse, Successor(found))),
     }
+}
+
+/// An agent that has no place for the caller says only its job's id. A lender's greeting is longer.
+fn is_bridge_busy(socket: &Socket) -> io::Result<bool> {
+    const ID_BYTES: usize = size_of::<JobId>();
+    let (bytes, _) = retry_on_intr(|| rustix::net::recv(socket, &mut [0; ID_BYTES + 1], RecvFlags::PEEK))?;
+    Ok(bytes == ID_BYTES)
 }
 
 /// Returns the first of a few connections to become ready for `awaited`.

@@ -21,18 +21,30 @@ impl Ways {
         self.bridges.lock().get(&lender).copied()
     }
 
-    /// Up to `count` agents to try, unless a search for this lender is under way, or too many for others.
-    pub fn begin_search(&self, lender: LenderId, count: usize) -> Option<Vec<SocketAddr>> {
-        let mut sought = self.sought.lock();
-        let is_new = sought.len() < MAX_SEARCHES && sought.insert(lender);
-        is_new.then(|| fastrand::choose_multiple(self.agents.lock().iter().copied(), count))
+    /// A listed agent over which some lender is reached, other than the one that has `failed`.
+    pub fn bridge_besides(&self, failed: Option<SocketAddr>) -> Option<SocketAddr> {
+        let in_use = BTreeSet::from_iter(self.bridges.lock().values().copied().filter(|&agent| Some(agent) != failed));
+        fastrand::choice(Vec::from_iter(self.agents.lock().iter().copied().filter(|agent| in_use.contains(agent))))
     }
 
-    pub fn end_search(&self, lender: LenderId, bridge: Option<SocketAddr>) {
-        match bridge {
-            Some(bridge) => self.bridges.lock().insert(lender, bridge),
-            None => self.bridges.lock().remove(&lender),
+    /// Further calls to the lender at `address` go over this `bridge`, or directly.
+    pub fn choose(&self, lender: LenderId, address: SocketAddr, bridge: Option<SocketAddr>) {
+        let Some(agent) = bridge else {
+            self.bridges.lock().remove(&lender);
+            return;
         };
+        if self.bridges.lock().insert(lender, agent).is_none() {
+            tracing::warn!(%address, %agent, "cannot call this lender, and goes through a job's agent. Check the network between them");
+        }
+    }
+
+    /// False if a search for this lender is under way, or too many for others.
+    pub fn begin_search(&self, lender: LenderId) -> bool {
+        let mut sought = self.sought.lock();
+        sought.len() < MAX_SEARCHES && sought.insert(lender)
+    }
+
+    pub fn end_search(&self, lender: LenderId) {
         self.sought.lock().remove(&lender);
     }
 }

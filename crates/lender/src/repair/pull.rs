@@ -25,7 +25,6 @@ use farside_wire::handshake::Role;
 use farside_wire::{Checksum, Class, Epoch, JobId, packing};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::dial::dial;
 use crate::ledger::Replica;
 use crate::mailbox::{ConnectionId, Letter};
 use crate::pull_queue::Ordered;
@@ -98,7 +97,7 @@ fn fill(state: &State, job: JobId, pull: &Ordered, copy: &Replica<Region>) -> io
         let (done_before, waited) = (done_pieces, patience.min(silence_left));
         // A job that has ordered a pull carries the copy itself if that fails.
         let bridge = state.ways.bridge_to(order.source).filter(|_| pull.asker.is_none());
-        let call = || dial(bridge, order.source, order.address, &state.config.secret, Role::Pull(job), waited);
+        let call = || bridges::call(state, bridge, order.source, order.address, Role::Pull(job), waited);
         let mut stream = match call() {
             // Two lost packets within the handshake can take that long.
             Err(error) if is_silence(&error) => call()?,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
@@ -13,7 +14,7 @@ use farside_wire::{JobId, LenderId, Member, control};
 use parking_lot::Mutex;
 
 use crate::caretaker::{self, Caretaker, PATIENCE, RepairRequest, Stock, Task};
-use crate::dial::{ask_all, dial};
+use crate::dial::ask_all;
 use crate::repair::gossip::{self, Word};
 use crate::report::receive;
 use crate::state::State;
@@ -154,8 +155,33 @@ impl Rounds<'_> {
     }
 
     fn visit(&self, member: &Member, repair_requests: &[RepairRequest]) -> io::Result<Vec<Stock>> {
-        let (State { ways, config, .. }, &Member { id, address, .. }) = (&**self.state, member);
+        let (ways, &Member { id, address, .. }) = (&self.state.ways, member);
         let bridge = ways.bridge_to(id);
+        let stocks = self.visit_by(bridge, member, repair_requests);
+        if stocks.is_ok() {
+            if bridge.is_some() {
+                bridges::seek_direct_way(self.state, id, address);
+            }
+            return stocks;
+        }
+        // Searches take turns. Meanwhile this round would see some lenders only, and repair what the others hold.
+        let other_ways = [None].into_iter().chain(ways.bridge_besides(bridge).map(Some));
+        for way in other_ways.filter(|&way| way != bridge && are_questions(repair_requests)) {
+            if let Ok(stocks) = self.visit_by(way, member, repair_requests) {
+                ways.choose(id, address, way);
+                return Ok(stocks);
+            }
+        }
+        bridges::seek(self.state, id, address);
+        stocks
+    }
+
+    fn visit_by(
+        &self,
+        bridge: Option<SocketAddr>,
+        &Member { id, address, .. }: &Member,
+        repair_requests: &[RepairRequest],
+    ) -> io::Result<Vec<Stock>> {
         let run_on = |mut stream: Stream| -> io::Result<_> {
             let stocks = run_there(&mut stream, repair_requests)?;
             // An agent has few places for its bridges.
@@ -164,20 +190,20 @@ impl Rounds<'_> {
             }
             Ok(stocks)
         };
-        let call = || run_on(dial(bridge, id, address, &config.secret, Role::Caretaker, PATIENCE)?);
-        let are_questions = repair_requests.iter().all(|it| matches!(it.task, Task::TakeStock));
+        let call = || run_on(bridges::call(self.state, bridge, id, address, Role::Caretaker, PATIENCE)?);
         let kept = self.connections.lock().remove(&id);
-        let stocks = match kept.map(run_on) {
+        match kept.map(run_on) {
             // A lender may close a connection that idles. Only silence says that it is away.
-            Some(Err(error)) if are_questions && error.kind() != io::ErrorKind::WouldBlock => call(),
+            Some(Err(error)) if are_questions(repair_requests) && error.kind() != io::ErrorKind::WouldBlock => call(),
             Some(stocks) => stocks,
             None => call(),
-        };
-        if stocks.is_err() || bridge.is_some() {
-            bridges::seek(self.state, id, address);
         }
-        stocks
     }
+}
+
+/// Whether they may be sent twice.
+fn are_questions(repair_requests: &[RepairRequest]) -> bool {
+    repair_requests.iter().all(|it| matches!(it.task, Task::TakeStock))
 }
 
 /// Returns the answers to the questions among the repair requests.
