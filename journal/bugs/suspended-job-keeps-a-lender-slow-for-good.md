@@ -1,17 +1,12 @@
-# A suspended job's finding keeps a sound lender out of use for good
+# A suspended job's finding kept a sound lender out of use for good
 
-**Status:** open. Its reproducer is `tests/bugs/suspended-job-keeps-a-lender-slow-for-good`.
+**Status:** mended.
 
-**Found by:** a test from outside, at b145d9d3.
+- **Found by:** a test from outside, at b145d9d3.
+- **How it showed:** one of eight lenders was slow for some seconds, and a job found it so. The link was mended, and the job was suspended. 335 s later a new job still put nothing on that lender, and `farside status` told the operator to check or drain it.
+- **Cause:** only the finder could take a finding back, and the lender counted it for as long as the account existed. By reading, the word that takes it back could also be lost with its session, and was not sent again.
+- **Fix:** a finding counts only while its job is heard, and only in the session that brought it. The job repeats it in the next.
+- **Tests:** `a_finding_of_slowness_counts_only_while_its_job_is_heard…`; on real processes, `tests/bugs/suspended-job-keeps-a-lender-slow-for-good`.
+- **Cost:** if the only finder of a lender that is still slow is suspended, other jobs use that lender until they find it slow themselves. So they did when the finder ended.
 
-**Promise.** A job that leaves slow lenders "tries each again after five minutes" (docs/operating/failures.md).
-
-**How it shows.** One of eight lenders is slow for some seconds, and a job finds it so. The link is mended, and the job is suspended. 335 s later a new job still puts nothing on that lender, and `farside status` tells the operator to check or drain it. If the first job runs on, the lender is back in use. 2 of 2. No answer is wrong, and a full cluster still uses the lender.
-
-**Who meets it.** Any cluster with a suspended job; by reading also one that was killed with its container.
-
-**Cause** (*inferred*). Only the finder can take a finding back (`crates/store/src/protocol/coordinator/pace.rs:124`). The lender counts it for as long as the account exists (`crates/lender/src/ledger/mod.rs:286-293`). Jobs that have left are no users, so one finding is then always a third. By reading, a `FindSlow(false)` that is lost with its session is not sent again either.
-
-**A fix of the kind.** Let findings lapse at the lender.
-
-**At 902e5cdf.** No shared verdict.
+A timer at the lender was the other option. A job tells only of changes, so it would have had to renew its findings too.

@@ -234,6 +234,7 @@ pub enum Command {
     /// Says that the job has acted on the [`News`] up to this serial number, and asks for more.
     CatchUp(u64),
     /// Whether the job finds this lender far slower than the others, for [its verdict](Room::is_slow). It is answered as a ping.
+    /// It holds for this session, while the job is not silent.
     FindSlow(bool),
     /// The slabs with these [serial numbers](SlabId::serial) are gone for good, wherever they were. It is answered as a ping.
     Release(Vec<Range<u64>>),
@@ -318,7 +319,7 @@ pub struct Books {
     pub holders: Vec<JobId>,
     /// Those of them that it has not heard from lately.
     pub silent: Vec<JobId>,
-    /// All that has ever arrived for new copies, of any job. It shows that moves are under way.
+    /// All that has ever arrived for new copies, of any job, but for those that were dropped half made. It shows that moves are under way.
     pub arrived_bytes: u64,
 }
 

@@ -167,6 +167,11 @@ impl<M> Account<M> {
         !(self.copies.is_empty() && self.promises.is_empty())
     }
 
+    /// Only a heap that runs can take its finding back, so a silent one's does not count.
+    fn has_finding(&self) -> bool {
+        self.finds_slow && !self.is_silent()
+    }
+
     /// The promises that count towards the slack.
     fn open_promises(&self) -> impl Iterator<Item = &Promise> {
         self.promises.iter().filter(|((slab, _), _)| !self.copies.contains_key(slab)).map(|(_, promise)| promise)
@@ -303,12 +308,12 @@ impl<M> Ledger<M> {
 
     /// How many heaps find it slow.
     pub fn slowed_jobs(&self) -> u64 {
-        self.accounts.values().filter(|account| account.finds_slow).count() as u64
+        self.accounts.values().filter(|account| account.has_finding()).count() as u64
     }
 
     /// See [`Room::is_slow`]. A heap that has left it for that still counts as a user.
     fn is_slow(&self) -> bool {
-        let users = || self.accounts.values().filter(|it| it.finds_slow || !it.copies.is_empty()).count() as u64;
+        let users = || self.accounts.values().filter(|it| it.has_finding() || !it.copies.is_empty()).count() as u64;
         let findings = self.slowed_jobs();
         findings > 0 && 3 * findings >= users()
     }
@@ -368,6 +373,7 @@ impl<M> Ledger<M> {
         };
         let account = self.accounts.entry(job).or_insert(new);
         account.has_let_go &= session <= account.session;
+        account.finds_slow &= session <= account.session;
         account.counts_on_lock &= session <= account.session;
         let has_new_owner = session / SESSIONS_PER_GENERATION > account.session / SESSIONS_PER_GENERATION;
         account.session = account.session.max(session);
@@ -755,6 +761,9 @@ impl<M> Ledger<M> {
     fn discard(&mut self, job: JobId, slab: SlabId) {
         if let Some(copy) = self.accounts.get_mut(&job).and_then(|account| account.copies.remove(&slab)) {
             copy.end_pull();
+            if !copy.is_complete() {
+                *self.arrived_bytes.get_mut() -= copy.arrived_bytes.load(Ordering::Relaxed);
+            }
             self.accounts[&job].promises_for(slab).for_each(|promise| self.slack.add(promise));
             self.used_bytes -= copy.bytes;
         }
@@ -822,6 +831,20 @@ mod tests {
         assert_eq!(ledger.slack_bytes(), SLAB_UNIT_BYTES);
         ledger.reclaim(JOB);
         assert_eq!(ledger.slack_bytes(), 0);
+    }
+
+    #[test]
+    fn a_finding_of_slowness_counts_only_while_its_job_is_heard_in_the_same_session() {
+        let mut ledger = ledger_with_slab(1);
+        run(&mut ledger, Command::FindSlow(true));
+        assert!(ledger.is_slow());
+        ledger.silent_jobs(Duration::ZERO, Duration::ZERO);
+        assert!(!ledger.is_slow() && ledger.slowed_jobs() == 0);
+        run(&mut ledger, Command::Ping);
+        assert!(ledger.is_slow());
+        // The word that took it back may have been lost with the old one.
+        ledger.open_session(JOB, 2);
+        assert!(!ledger.is_slow());
     }
 
     #[test]

@@ -110,8 +110,10 @@ impl<M> Ledger<M> {
 
     /// Counts bytes that have come for a copy. Others wait for as long as that goes on.
     pub fn count_arrival(&self, copy: &Replica<M>, bytes: usize) {
-        copy.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-        self.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        if copy.pull.lock().is_some() {
+            copy.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+            self.arrived_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        }
     }
 
     /// Ends a pull. The copy is complete if it was filled, and nobody has freed it or ordered another pull meanwhile.

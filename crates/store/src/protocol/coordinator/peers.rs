@@ -739,6 +739,7 @@ impl Peers {
         self.actions.extend(lender.has_session.then_some(Action::Disconnect(peer)));
         (lender.has_session, lender.was_refused) = (false, loss == Loss::Refused || is_displaced);
         (lender.was_let_go, lender.knows_releases, lender.told_shares, lender.is_catching_up) = Default::default();
+        lender.was_found_slow = false;
         lender.awaited.clear();
         lender.is_unverified = true;
         lender.strikes = lender.strikes.saturating_add(1);

@@ -102,6 +102,8 @@ pub(super) struct Rearranging {
     effort: Option<Effort>,
     /// Of the latest round's steps, if there has been one.
     round: Option<Progress>,
+    /// Of all rounds since there was last no need for any. One that only brings again what another has lost adds nothing.
+    all_rounds: Progress,
     /// Each lender's latest [`Books::arrived_bytes`](farside_wire::control::Books::arrived_bytes).
     arrived_bytes: BTreeMap<Peer, u64>,
     /// The latest appeal has asked the other jobs to move copies.
@@ -147,7 +149,7 @@ impl Rearranging {
     }
 
     fn begin_round(&mut self, now: Duration) {
-        self.round.get_or_insert_default().excuse(now);
+        self.round.insert(Progress::default()).excuse(now);
     }
 
     fn has_round_stood_still(&self, limit: Duration, now: Duration) -> bool {
@@ -228,6 +230,9 @@ impl Coordinator {
         }
         let ticket = self.reservations.iter().find(|it| it.is_waiting_for_room).map(|it| it.ticket);
         let has_cause = ticket.is_some() || self.rearranging.are_slabs_waiting || !self.appealing_lenders().is_empty();
+        if !has_cause {
+            self.rearranging.all_rounds = Progress::default();
+        }
         let recounts: Vec<u64> = self.reservations.iter().filter(|it| it.awaits_recount).map(|it| it.ticket).collect();
         let is_due = !recounts.is_empty() || (has_cause && now >= self.rearranging.survey_at);
         if is_due && self.rearranging.survey.is_none() {
@@ -278,10 +283,10 @@ impl Coordinator {
         let mut unsettled = self.unsettled.iter().filter_map(|slab| self.slabs[slab.index()].as_ref());
         let has_steps =
             (awaits_helpers && this.has_asked_for_steps) || unsettled.any(|slab| slab.standbys.planned.is_some());
-        if let Some(round) = &mut this.round
-            && has_steps
-            && round.note(this.arrived_bytes.values().sum(), now)
-        {
+        let Some(round) = this.round.as_mut().filter(|_| has_steps) else { return };
+        let arrived_bytes = this.arrived_bytes.values().sum();
+        round.note(arrived_bytes, now);
+        if this.all_rounds.note(arrived_bytes, now) {
             for reservation in self.reservations.iter_mut().filter(|it| it.is_waiting_for_room) {
                 reservation.began = now;
             }

@@ -10,11 +10,12 @@ use crate::protocol::Placement;
 const TIME_OF_A_MOVE: Duration = Duration::from_secs(150);
 
 /// Whether the `asker` is granted an array that fits once copies of the first job have moved to two new lenders. Those copies take
-/// their time, in which `bytes_per_step` arrive.
-fn is_granted(asker: usize, bytes_per_step: usize) -> bool {
+/// their time, in which `bytes_per_step` arrive. They are thrown away if they `break_after` less.
+fn is_granted(asker: usize, bytes_per_step: usize, break_after: Option<Duration>) -> bool {
     let mut cluster = Cluster::new(1, &[(0, 64), (1, 64), (2, 64), (3, 64)], 2, 1);
     while cluster.take(0, &[4; 2]) {}
     (4..6).for_each(|host| cluster.join(host.to_string(), 200));
+    cluster.are_pulls_failing = break_after.is_some();
     cluster.jobs[asker].coordinator.handle_reserve(0, &[4 * SLAB_UNIT_BYTES; 30], Placement::new(0));
     (cluster.jobs[asker].is_reserving, cluster.jobs[asker].refusals) = (true, 0);
     let (began, mut moves) = (cluster.now, Vec::new());
@@ -23,13 +24,14 @@ fn is_granted(asker: usize, bytes_per_step: usize) -> bool {
         cluster.step_unchecked();
         let (job, now) = (&mut cluster.jobs[0], cluster.now);
         for (&peer, session) in &mut job.sessions {
-            moves.extend(session.pulls.drain(..).map(|(pull, copy)| (peer, pull, copy, now + TIME_OF_A_MOVE)));
+            let ends_at = now + break_after.unwrap_or(TIME_OF_A_MOVE);
+            moves.extend(session.pulls.drain(..).map(|(pull, copy)| (peer, pull, copy, ends_at)));
         }
         moves.retain(|(peer, pull, copy, ends_at)| {
             let ledger = cluster.lenders[peer.index()].ledger.as_mut().unwrap();
             ledger.count_arrival(copy, bytes_per_step);
             if now >= *ends_at {
-                let answer = ledger.finish_pull(job.id, pull, copy, true);
+                let answer = ledger.finish_pull(job.id, pull, copy, break_after.is_none());
                 job.sessions.get_mut(peer).unwrap().answers.push_back(answer);
             }
             now < *ends_at
@@ -42,15 +44,21 @@ fn is_granted(asker: usize, bytes_per_step: usize) -> bool {
 
 #[test]
 fn an_allocation_waits_while_the_jobs_own_copies_move_slowly_to_make_room() {
-    assert!(is_granted(0, 1));
+    assert!(is_granted(0, 1, None));
 }
 
 #[test]
 fn an_allocation_waits_while_another_jobs_copies_move_slowly_to_make_room() {
-    assert!(is_granted(1, 1));
+    assert!(is_granted(1, 1, None));
 }
 
 #[test]
 fn an_allocation_is_refused_if_the_copies_that_would_make_room_stand_still() {
-    assert!(!is_granted(0, 0) && !is_granted(1, 0));
+    assert!(!is_granted(0, 0, None) && !is_granted(1, 0, None));
+}
+
+#[test]
+fn an_allocation_is_refused_if_the_copies_that_would_make_room_keep_breaking_off() {
+    let break_after = Some(Duration::from_secs(7));
+    assert!(!is_granted(0, 1, break_after) && !is_granted(1, 1, break_after));
 }
