@@ -1,6 +1,7 @@
 # Rounded sizes broke the rule for sizing a cluster
 
 **Status:** mended for a power of two and a header, of any size. Other small sizes, and blocks that `realloc` has made large, are still rounded, as the guide says.
+Three tests in the heap show what is left, and are expected to fail: `small_blocks_of_an_awkward_size…`, `small_arrays_of_which_most_grow…` and `blocks_that_have_grown_large…`.
 
 - **Found by:** a tester of the promises on capacity.
 - **How it showed:** lenders that hold 487 MiB by the rule refused 440 MiB in blocks of a power of two and a header.

@@ -79,6 +79,9 @@ pub trait Backing {
     /// Changes the size of an object without copying it, and returns its start. New lines are committed. Even a failure lifts all protections.
     fn resize(&self, object: usize, bytes: usize, may_move: bool) -> Result<usize, Exhausted>;
 
+    /// Moves committed `lines` of one object to the uncommitted ones of another, from `target` on. That takes no room, and no copy.
+    fn transfer(&self, from: usize, lines: Range<usize>, to: usize, target: usize) -> Result<(), Exhausted>;
+
     /// The room that an object keeps on the lenders. Shrinking the object may give none of that back.
     fn reserved_bytes(&self, object: usize) -> usize;
 

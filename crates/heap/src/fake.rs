@@ -126,6 +126,19 @@ impl Backing for Fake {
         Ok(object)
     }
 
+    fn transfer(&self, from: usize, lines: Range<usize>, to: usize, target: usize) -> Result<(), Exhausted> {
+        let (mut state, new) = (self.0.lock(), target..target + lines.len());
+        assert!(from <= lines.start && lines.end <= state.range(from).end);
+        assert!(to <= target && new.end <= state.range(to).end);
+        assert!(touched(&lines, LINE_BYTES).all(|line| state.committed.contains(&line)));
+        assert!(touched(&new, LINE_BYTES).all(|line| !state.committed.contains(&line)));
+        let written = Vec::from_iter(state.written.range(touched(&lines, PAGE_BYTES)).copied());
+        state.decommit(lines.clone());
+        state.commit(new)?;
+        state.written.extend(written.into_iter().map(|page| page - lines.start / PAGE_BYTES + target / PAGE_BYTES));
+        Ok(())
+    }
+
     fn reserved_bytes(&self, object: usize) -> usize {
         self.0.lock().reserved_bytes[&object]
     }

@@ -2,6 +2,7 @@
 //
 //   regrower HOW                  makes 100 MiB, keeps about a seventh, waits for a line, and makes 80 MiB more
 //   regrower regrow               unmaps the end of 100 MiB, and makes the rest 104
+//   regrower cut                  unmaps the start and the middle of 100 MiB, and makes the part between them 104
 //   regrower fill BYTES MIB       allocates blocks of one size
 //   regrower random SEED STEPS    does all kinds at random on three threads, beside syncs and forks
 #define _GNU_SOURCE
@@ -136,6 +137,27 @@ static void shrink(const char *how, struct piece *kept) {
     else if (!munmap(kept->start, 88 * MIB)) kept->start += 88 * MIB, kept->mark += 88 * MIB;
 }
 
+static int grow_a_cut_mapping(void) {
+    struct piece all = make(MAPPING, 100 * MIB, 1);
+    struct piece first = {all.start + MIB, 90 * MIB, 1 + MIB}, last = {all.start + 97 * MIB, 3 * MIB, 1 + 97 * MIB};
+    if (munmap(all.start, MIB) || munmap(all.start + 91 * MIB, 6 * MIB)) abort();
+    if (mremap(first.start, first.bytes, 400 * MIB, MREMAP_MAYMOVE) != MAP_FAILED) abort();
+    check(first);
+    if ((first.start = mremap(first.start, first.bytes, 104 * MIB, MREMAP_MAYMOVE)) == MAP_FAILED) return 3;
+    first.bytes = 104 * MIB;
+    fill(first, 90 * MIB, 1);
+    int status = 0;
+    pid_t child = fork();
+    if (child && (waitpid(child, &status, 0) != child || farside_sync())) abort();
+    check(first);
+    check(last);
+    if (!child) _exit(0);
+    munmap(first.start, first.bytes);
+    check(make(MAPPING, 100 * MIB, 2));
+    check(last);
+    return status != 0;
+}
+
 int main(int count, char **words) {
     if (!strcmp(words[1], "random")) {
         pthread_t threads[THREADS];
@@ -156,6 +178,7 @@ int main(int count, char **words) {
         fill(p, 91 * MIB, 1);
         return check(p), 0;
     }
+    if (!strcmp(words[1], "cut")) return grow_a_cut_mapping();
     shrink(words[1], kept);
     if (puts("shrunk") < 0 || fflush(stdout) || getchar() == EOF) return 1;
     struct piece more = make(BLOCK, 80 * MIB, 2);

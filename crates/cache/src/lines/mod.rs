@@ -520,9 +520,9 @@ impl LineGuard<'_> {
         })
     }
 
-    /// Gives this line's bytes and place to the vacant line `to`, for `realloc`. The line is whole or absent, with
+    /// Gives this line's bytes and place to the vacant line `to` of `object`, for `realloc`. The line is whole or absent, with
     /// nothing in flight, and the program knows neither address at the moment. Both have [left a version](Self::leave_version).
-    pub fn relocate(&mut self, to: &mut Self) {
+    pub fn relocate(&mut self, to: &mut Self, object: u32) {
         // It is writable for a moment at its new address.
         if self.line.is_protected_copy {
             self.must(Event::Write);
@@ -539,8 +539,8 @@ impl LineGuard<'_> {
         if line.state == State::Clean {
             self.lines.userfault.set_protected(&to.id.range(), true);
         }
-        (to.place, to.frame, to.is_prefetched) =
-            (self.place, self.frame.take(), std::mem::take(&mut self.is_prefetched));
+        to.place = Some(Place { object, ..self.place() });
+        (to.frame, to.is_prefetched) = (self.frame.take(), std::mem::take(&mut self.is_prefetched));
         (to.fingerprint, to.filled_in, to.holes) = (self.fingerprint, self.filled_in, self.holes.take());
         let next_epoch = |side: &Self| side.line.epoch.wrapping_add(1);
         to.publish(Line { epoch: next_epoch(to), ..line });

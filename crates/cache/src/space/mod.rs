@@ -285,11 +285,30 @@ impl AddressSpace {
         }
         let new = taken.end - count..taken.end;
         if new.start != old.start {
-            self.relocate(&layout, &old, new.start);
+            self.relocate(&layout, &old, object, new.start);
             space.gaps.give_back(old.clone());
         }
         object.set_range(addresses(&new));
         self.commit_lines(&layout, &mut space, object, new.start + old.len()..new.end);
+        Ok(())
+    }
+
+    /// Gives the lines of `range`, which are whole and committed, to another object, in place of its vacant ones from `target` on.
+    /// Nothing is copied, and no room is needed. On failure nothing changes.
+    pub fn transfer(&self, from: Object, range: Range<usize>, to: Object, target: usize) -> Result<(), AllocError> {
+        let (layout, mut space) = self.lock();
+        let (old, new) = (lines_inside(&range), lines_inside(&(target..target + range.len())));
+        assert!(self.committed(&old).count() == old.len() && self.committed(&new).count() == 0);
+        if self.committed(&old).any(|id| self.stays_split(id)) {
+            return Err(AllocError::Stuck);
+        }
+        self.relocate(&layout, &old, to, new.start);
+        let [old_first, new_first] = [from, to].map(|object| lines_of(object).start);
+        space.holding(from).committed.remove(old.start - old_first..old.end - old_first);
+        space.holding(to).committed.insert(new.start - new_first..new.end - new_first);
+        from.set_committed_bytes(from.committed_bytes() - range.len());
+        to.set_committed_bytes(to.committed_bytes() + range.len());
+        to.span_at_least(target + range.len() - to.range().start);
         Ok(())
     }
 
@@ -573,8 +592,8 @@ impl AddressSpace {
         false
     }
 
-    /// Moves committed lines to the vacant ones from `to` on.
-    fn relocate(&self, layout: &Layout, lines: &Range<usize>, to: usize) {
+    /// Moves committed lines to the vacant ones of `object` from `to` on.
+    fn relocate(&self, layout: &Layout, lines: &Range<usize>, object: Object, to: usize) {
         for (from, to) in self.committed(lines).map(|from| (from, LineId::new(from.index() - lines.start + to))) {
             self.prepare_records(layout, [to]);
             let mut wait = SpinWait::default();
@@ -590,7 +609,7 @@ impl AddressSpace {
                     // SAFETY: the line is vacant; a stray read may have mapped zeros there.
                     unsafe { sys::drop_pages(&to.id.range()) };
                     assert!(to.leave_version(), "a vacant line needs no copy");
-                    break line.relocate(&mut to);
+                    break line.relocate(&mut to, object.id());
                 }
                 drop((line, to, strays));
                 self.sharing.recall(from);

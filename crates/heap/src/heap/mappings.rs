@@ -15,7 +15,10 @@ use crate::{GRANULE_BYTES, PAGE_BYTES, Tag};
 
 /// A mapping whose size is a power of two is aligned to that, up to this.
 const MAX_ALIGN_BYTES: usize = 1 << 30;
-const YARD_BYTES: usize = 16 << 30;
+/// A yard takes this fraction of the far addresses, within these bounds.
+const YARD_DIVISOR: usize = 64;
+const MIN_YARD_BYTES: usize = 16 << 20;
+const MAX_YARD_BYTES: usize = 16 << 30;
 /// A program that unmaps tends to map again, which should not wait for the lenders each time.
 const MAX_IDLE_BYTES: usize = 4 * LINE_BYTES;
 const MAX_EMPTY_AREAS: usize = 16;
@@ -92,11 +95,13 @@ impl<B: Backing> Heap<B> {
         // Allocators that want their chunks aligned ask again for more if they are not, and trim that.
         let align_bytes = if bytes.is_multiple_of(LINE_BYTES) { LINE_BYTES } else { PAGE_BYTES };
         let tag = self.site_arena(tag).map_or(0, |_| tag);
+        let yard_bytes = (self.far_bytes / YARD_DIVISOR).clamp(MIN_YARD_BYTES, MAX_YARD_BYTES).max(bytes);
+        let yard_bytes = yard_bytes.next_multiple_of(LINE_BYTES);
         loop {
             if let Some(range) = areas.find_in_yard(tag, bytes, align_bytes) {
                 return Ok(range.start);
             }
-            self.add_area(areas, YARD_BYTES, LINE_BYTES, self.site(tag), Some(tag))?;
+            self.add_area(areas, yard_bytes, LINE_BYTES, self.site(tag), Some(tag))?;
         }
     }
 
@@ -287,10 +292,48 @@ impl<B: Backing> Heap<B> {
         }
         // What has grown may grow again, and an area of its own then needs no copy.
         let find = if self.is_object(tag, bytes) { Self::find_alone } else { Self::find_in_yard };
-        let start = self.map_by(find, tag, bytes, Access::Open)?;
-        self.ground.backing.copy(old.clone(), start);
+        let start = match self.map_by(find, tag, bytes, Access::Open) {
+            Ok(start) => {
+                self.ground.backing.copy(old.clone(), start);
+                start
+            }
+            Err(refusal) => self.move_by_lines(&old, tag, bytes).ok_or(refusal)?,
+        };
         self.unmap(old);
         Ok(start)
+    }
+
+    /// Makes a mapping of `bytes` from the whole lines of `old`, and a copy of its ends, for lack of room for a copy of it all.
+    /// The caller must unmap `old`. On failure that is as it was.
+    fn move_by_lines(&self, old: &Range<usize>, tag: Tag, bytes: usize) -> Option<usize> {
+        let (backing, offset) = (&self.ground.backing, old.start % LINE_BYTES);
+        let lines = old.start.next_multiple_of(LINE_BYTES)..old.end - old.end % LINE_BYTES;
+        if lines.is_empty() {
+            return None;
+        }
+        let mut areas = self.areas.lock();
+        let [(from, _)] = areas.touched(&lines)[..] else { return None };
+        self.commit(&mut areas, &lines).ok()?;
+        let to = self.find_alone(&mut areas, tag, offset + bytes).ok()?;
+        // It is mapped from here on, or it could be ended as an empty area to make room.
+        let new = to + offset..to + offset + bytes;
+        self.take(&mut areas, &new);
+        let moved = |address: usize| address - old.start + new.start;
+        let ends = [new.start..moved(lines.start), moved(lines.end)..new.end];
+        let result = ends
+            .iter()
+            .filter(|end| !end.is_empty())
+            .try_for_each(|end| self.commit(&mut areas, end))
+            .and_then(|()| backing.transfer(from.start, lines.clone(), to, moved(lines.start)));
+        drop(areas);
+        if result.is_err() {
+            self.unmap(new);
+            return None;
+        }
+        for end in [old.start..lines.start, lines.end..old.end].into_iter().filter(|end| !end.is_empty()) {
+            backing.copy(end.clone(), moved(end.start));
+        }
+        Some(new.start)
     }
 
     /// Takes an area's only mapping beyond the area's end. Returns its new start, and what the caller must zero.

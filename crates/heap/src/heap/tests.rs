@@ -149,6 +149,44 @@ fn small_blocks_and_mappings_of_a_power_of_two_and_a_header_stay_within_the_sizi
     }
 }
 
+/// The next three are what journal/bugs/rounded-sizes-break-the-sizing-rule.md leaves open.
+fn assert_within_the_sizing_rule(heap: &Heap<Fake>, stock_bytes: usize) {
+    let committed_bytes = heap.backing().committed_bytes();
+    assert!(
+        committed_bytes <= stock_bytes * 21 / 20 + 18 * MIB,
+        "{committed_bytes} is beyond the rule for {stock_bytes}"
+    );
+}
+
+#[test]
+#[should_panic = "beyond the rule"]
+fn small_blocks_of_an_awkward_size_stay_within_the_sizing_rule() {
+    let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
+    allocate_many(&heap, cache, Request::new(0, 4200), 100_000);
+    assert_within_the_sizing_rule(&heap, 100_000 * 4208);
+}
+
+#[test]
+#[should_panic = "beyond the rule"]
+fn small_arrays_of_which_most_grow_stay_within_the_sizing_rule() {
+    let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
+    let blocks = allocate_many(&heap, cache, Request::new(0, 4096), 40_000);
+    for &block in blocks.chunks(8).flat_map(|eight| &eight[1..]) {
+        heap.reallocate(cache, block, 0, 8192).unwrap();
+    }
+    assert_within_the_sizing_rule(&heap, 5_000 * 4096 + 35_000 * 8192);
+}
+
+#[test]
+#[should_panic = "beyond the rule"]
+fn blocks_that_have_grown_large_stay_within_the_sizing_rule() {
+    let (heap, cache) = (fake::heap(1 << 40), &mut ThreadCache::default());
+    for block in allocate_many(&heap, cache, Request::new(0, PAGE_BYTES), 50) {
+        heap.reallocate(cache, block, 0, 8 * MIB + PAGE_BYTES).unwrap();
+    }
+    assert_within_the_sizing_rule(&heap, 50 * (8 * MIB + PAGE_BYTES));
+}
+
 #[test]
 fn blocks_that_grow_a_little_use_the_room_of_those_that_they_replace() {
     for (sizes, step) in [(4130..5120, 128), (33_000..36_000, 1000)] {
@@ -236,6 +274,23 @@ fn a_mapping_that_has_lost_its_end_grows_without_a_copy() {
     assert_eq!(heap.remap(start..start + 41 * MIB, 0, 62 * MIB, true), Ok(start));
     assert!(state(&heap).is_all(start..start + 41 * MIB, true));
     assert!(state(&heap).is_all(start + 41 * MIB..start + 62 * MIB, false));
+}
+
+#[test]
+fn a_mapping_that_has_lost_its_middle_grows_without_room_for_a_copy() {
+    let heap = fake::heap(64 * MIB);
+    let start = heap.map(0, 44 * MIB, Access::Open).unwrap();
+    state(&heap).write(start..start + 44 * MIB);
+    heap.unmap(start..start + MIB);
+    heap.unmap(start + 41 * MIB..start + 43 * MIB);
+    let (old, rest) = (start + MIB..start + 41 * MIB, start + 43 * MIB..start + 44 * MIB);
+    assert!(heap.remap(old.clone(), 0, 70 * MIB, true).is_err());
+    assert!(state(&heap).is_all(old.clone(), true) && heap.backing().committed_bytes() == 44 * MIB);
+
+    let new = heap.remap(old, 0, 52 * MIB, true).unwrap();
+    assert!(state(&heap).is_all(new..new + 40 * MIB, true) && state(&heap).is_all(rest, true));
+    assert!(state(&heap).is_all(new + 40 * MIB..new + 52 * MIB, false));
+    assert_eq!(heap.backing().committed_bytes(), 56 * MIB);
 }
 
 #[test]

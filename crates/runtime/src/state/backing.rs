@@ -150,6 +150,14 @@ impl Backing for FarMemory {
         resized.map(|()| start).map_err(exhausted)
     }
 
+    fn transfer(&self, from: usize, lines: Range<usize>, to: usize, target: usize) -> Result<(), Exhausted> {
+        if !self.cache.restrictions.is_plain(&lines) || !crate::state::withheld::within(&lines).is_empty() {
+            return Err(Exhausted::Other("the mapping has attributes that would not move with it".into()));
+        }
+        let [from, to] = [from, to].map(|object| self.objects.lock()[&object]);
+        self.cache.space.transfer(from, lines, to, target).map_err(exhausted)
+    }
+
     fn reserved_bytes(&self, object: usize) -> usize {
         let object = self.objects.lock()[&object];
         self.cache.space.reserved_bytes(object)

@@ -30,6 +30,16 @@ fn a_mapping_that_has_lost_its_end_grows_without_room_for_a_copy() {
 }
 
 #[test]
+fn a_mapping_that_has_lost_its_middle_grows_without_room_for_a_copy() {
+    let (program, cluster) = (regrower(), Cluster::start(3, "128MiB"));
+    // In the larger budget it is all local.
+    for budget in ["48MiB", "256MiB"] {
+        cluster.run(&["--local-memory", budget], &program.far).arg("cut").success();
+        wait_until("the job's memory is back", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
 fn places_that_change_hands_keep_all_words_beside_syncs_forks_and_a_crash() {
     let (program, cluster) = (regrower(), Cluster::start(4, "1GiB"));
     let job = cluster.run(&BUDGET, &program.far).args(["random", "1", "200"]).start();
