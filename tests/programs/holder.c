@@ -1,4 +1,4 @@
-// Holds memory in the ways that its input names, one on each line, with a size in MiB. After each it prints the line again.
+// Holds memory in the ways that its input names, one on each line, with a size in MiB or a count. After each it prints the line again.
 // Whatever it holds, it checks when its input ends. Forked children stay until then.
 #include <linux/io_uring.h>
 #include <stdio.h>
@@ -44,20 +44,51 @@ static void pin(size_t bytes) {
   if (syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &buffer, 1)) puts("unavailable");
 }
 
-// The child checks all that it has inherited, or only makes a table of its own.
-static void fork_child(size_t own_bytes) {
+static size_t resident_bytes(void) {
+  size_t pages;
+  FILE *sizes = fopen("/proc/self/statm", "r");
+  if (fscanf(sizes, "%*d %zu", &pages) != 1) exit(5);
+  fclose(sizes);
+  return pages * PAGE;
+}
+
+// The child makes a table of its own, or else checks all that it has inherited, again and again until it holds `read_bytes`.
+static void fork_child(size_t own_bytes, size_t read_bytes) {
   int ready[2];
   char byte = 0;
   if (pipe(ready)) exit(5);
   if (!fork()) {
     close(lifeline[1]);
     if (own_bytes) add_block(own_bytes);
-    else check();
+    else
+      do check();
+      while (resident_bytes() < read_bytes);
     printf("pid %d\n", getpid());
     _exit(write(ready[1], &byte, 1) != 1 || read(lifeline[0], &byte, 1));
   }
   close(ready[1]);
   if (read(ready[0], &byte, 1) != 1) exit(6);
+}
+
+// Each of the children writes its part of the newest block anew, and allocates a little now and then.
+static void fork_writers(size_t count) {
+  int ready[2];
+  char byte = 0, *text = blocks->text, value = blocks->bytes % 251;
+  size_t part_bytes = blocks->bytes / count;
+  if (pipe(ready)) exit(5);
+  for (size_t number = 0; number < count; number++) {
+    if (fork()) continue;
+    close(lifeline[1]);
+    for (size_t at = 0; at + MIB <= part_bytes; at += MIB) {
+      memset(text + number * part_bytes + at, value, MIB);
+      add_block(100);
+    }
+    printf("pid %d\n", getpid());
+    _exit(write(ready[1], &byte, 1) != 1 || read(lifeline[0], &byte, 1));
+  }
+  close(ready[1]);
+  for (size_t number = 0; number < count; number++)
+    if (read(ready[0], &byte, 1) != 1) exit(6);
 }
 
 int main(void) {
@@ -69,7 +100,9 @@ int main(void) {
     if (!strcmp(way, "pinned")) pin(mib * MIB);
     if (!strcmp(way, "global"))
       for (size_t at = 0; at < mib * MIB; at += PAGE) ((volatile char *)global)[at] = 1;
-    if (!strcmp(way, "child")) fork_child(mib * MIB);
+    if (!strcmp(way, "child")) fork_child(mib * MIB, 0);
+    if (!strcmp(way, "reader")) fork_child(0, mib * MIB);
+    if (!strcmp(way, "writers")) fork_writers(mib);
     if (!strcmp(way, "check")) check();
     for (size_t made = 0, count = 0; !strcmp(way, "blocks") && made < mib * MIB; count++) {
       size_t bytes = 100 + count / 4096 * 37 % 900;

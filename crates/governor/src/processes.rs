@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// A cache can work in this much, and a busy one may grow by as much again at each division.
-const STEP_BYTES: u64 = 16 << 20;
+pub const STEP_BYTES: u64 = 16 << 20;
 
 /// Tells whether most of a process's recent faults were on pages that it had only just evicted.
 #[derive(Debug, Default)]
@@ -63,14 +63,17 @@ impl Claim {
     }
 }
 
-/// The next share of each claim. Processes without far memory have `others_bytes`. They cannot be made to shrink, so they count only up to
-/// half of the budget: beyond that, starving the rest would not keep it either.
+/// The next share of each claim. Processes without far memory have `others_bytes`. They cannot be made to shrink. If even the least caches
+/// do not fit beside them, they count only up to half of the budget, as starving a busy process would not keep it either.
 ///
 /// The claims count `repeated_bytes` of common code more than once. That figure lags, so it is used only as far as the caches would
 /// otherwise have less than half of the budget.
 pub fn divide(budget_bytes: u64, others_bytes: u64, repeated_bytes: u64, claims: &[Claim]) -> Vec<u64> {
-    let left_bytes = budget_bytes - others_bytes.min(budget_bytes / 2);
-    let wanted_bytes = budget_bytes / 2 + claims.iter().map(|claim| claim.fixed_bytes).sum::<u64>();
+    let fixed_bytes: u64 = claims.iter().map(|claim| claim.fixed_bytes).sum();
+    let can_fit = others_bytes + fixed_bytes + STEP_BYTES <= budget_bytes + repeated_bytes;
+    let keeps_half = !can_fit && claims.iter().any(|claim| claim.is_busy);
+    let left_bytes = budget_bytes - others_bytes.min(if keeps_half { budget_bytes / 2 } else { budget_bytes });
+    let wanted_bytes = budget_bytes / 2 + fixed_bytes;
     let total_bytes = wanted_bytes.clamp(left_bytes, left_bytes + repeated_bytes);
     let mut targets: Vec<_> = claims.iter().map(Claim::least_bytes).collect();
     for urgency in 0..4 {
@@ -144,9 +147,10 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_process_has_all_that_local_ones_leave_and_at_least_half() {
-        let shares = [0, 300, 5000].map(|others_mib| settle(others_mib, claims([(0, 0, 0, false)]))[0]);
-        assert_eq!(shares, [1000, 700, 500]);
+    fn a_lone_process_has_what_local_ones_leave_or_half_if_it_is_busy_and_they_leave_nothing() {
+        let shares = [0, 300, 800, 5000].map(|others_mib| settle(others_mib, claims([(0, 0, 0, true)]))[0]);
+        assert_eq!(shares, [1000, 700, 200, 500]);
+        assert_eq!(settle(5000, claims([(900, 880, 900, false)])), [36]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Enquiry, OrphanedHeaps, Unseen};
+use crate::{Enquiry, OrphanedHeaps, Unseen, Windows};
 
 /// Any further processes are local.
 const SLOTS: usize = 256;
@@ -51,6 +51,8 @@ pub struct SharedJobState {
     pub gatekeeper: AtomicI32,
     /// The id of the living process whose program has begun last, as the agent has last found it.
     pub newest_program: AtomicU32,
+    /// How many living children have no process slot, as the agent has last counted them.
+    pub small_children: AtomicU32,
     /// Some forked child has come to have a heap of its own.
     pub has_had_workers: AtomicBool,
     /// The first process has gone on as a step, so it neither ends the job nor tells its status.
@@ -69,6 +71,8 @@ pub struct SharedJobState {
     pub enquiry: Enquiry,
     /// The heaps that forked children read.
     pub orphaned_heaps: OrphanedHeaps,
+    /// What they keep of those in local memory.
+    pub windows: Windows,
     /// Where a process announces a program that will lack the runtime.
     pub unseen: Unseen,
 }
@@ -104,6 +108,7 @@ pub struct ProcessSlot {
     /// How often it has measured itself with no eviction under way. If it is over its share, it then begins all that it can.
     pub idle_measures: AtomicU64,
     /// What a forked process shares with its parent and its siblings. The other sizes leave that out.
+    /// The agent lowers it as those pages become the process's own.
     pub inherited_bytes: AtomicU64,
     /// The part of its share that it needs with an empty cache.
     pub fixed_bytes: AtomicU64,

@@ -26,6 +26,7 @@ mod settings;
 mod stats;
 mod sums;
 mod unseen;
+mod windows;
 
 pub use early_release::{EarlyRelease, ReleaseStage};
 pub use enquiry::Enquiry;
@@ -49,6 +50,7 @@ pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime}
 pub use settings::{Governing, Settings, Without};
 pub use stats::{BudgetSample, LenderStats, LineStats, LoopStats, Overhead, PrefetchStats, SectionStats, Stats};
 pub use unseen::Unseen;
+pub use windows::{LEAST_WINDOW_BYTES, Windows};
 
 /// The status of a job that was refused before it started (`EX_CONFIG`).
 pub const EXIT_REFUSED: i32 = 78;

@@ -68,6 +68,10 @@ impl ForkClock {
         self.has_snapshots.load(SeqCst)
     }
 
+    pub fn snapshot_count(&self) -> usize {
+        self.snapshots.lock().len()
+    }
+
     /// Whether a snapshot that still needs the line has one of these times.
     pub fn any_within(&self, times: Range<u64>, line: LineId) -> bool {
         self.has_snapshots()

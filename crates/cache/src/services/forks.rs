@@ -27,6 +27,8 @@ use crate::table::{Home, Table};
 
 /// A child cannot give up what it reads of a line that it has inherited in part. Such lines may be this fraction of the budget.
 const SPLIT_LINES_DIVISOR: usize = 2;
+/// What a child can take before the job's agent has seen it: its least window, and its first blocks.
+const NEW_CHILD_BYTES: usize = 32 << 20;
 
 /// Prepares for `fork`, and keeps the children's snapshots.
 pub struct Forks {
@@ -48,6 +50,7 @@ impl Forks {
     /// Prepares for the kernel to copy the process. One thread at a time may be between this call and [`end_fork`](Self::end_fork).
     pub fn begin_fork(&self) {
         self.evict_surplus_split_lines();
+        self.leave_room_for_children();
         self.lines.forks.begin_fork();
         self.sharing.recall_all();
         set_inherited(true);
@@ -117,6 +120,17 @@ impl Forks {
                 self.lanes.help_writes(&mut wait);
             }
             self.evictor.evict(id, is_due);
+        }
+    }
+
+    /// Frees memory that no line uses, until the coming child and its living siblings have room. That takes no traffic.
+    fn leave_room_for_children(&self) {
+        let (budget, children) = (self.lines.budget, self.lines.forks.snapshot_count() + 1);
+        let room_bytes = (children * NEW_CHILD_BYTES).min(budget.capacity_bytes() / 2);
+        let lacks_room = |_: &LineId| budget.charged_bytes() + room_bytes > budget.capacity_bytes();
+        for id in budget.lines(&[Rank::Spare]).into_iter().take_while(lacks_room) {
+            self.evictor.evict(id, |line| line.state() == State::Staged);
+            while budget.trim_pool(room_bytes) {}
         }
     }
 

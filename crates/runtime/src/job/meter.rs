@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use farside_abi::{FAR_BASE, PAGE_BYTES};
@@ -18,6 +19,8 @@ const STEP_BYTES: usize = 4 << 20;
 /// A child has grown once it has this fraction of the budget to itself, or this much if that is more.
 const BUDGET_DIVISOR: usize = 16;
 const LEAST_BYTES: usize = 16 << 20;
+/// It has less if the job's small children would otherwise have more than this fraction together.
+const CROWD_DIVISOR: usize = 4;
 
 thread_local! {
     /// The mark of the process that looked last, when the next look is due, and what [`faulted_bytes`] was at the last count.
@@ -45,7 +48,8 @@ fn look(parent: &Job) -> bool {
         let _ = File::open("/proc/self/pagemap").and_then(count);
     }
     LAST.set(Some((mark, Instant::now() + SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()), counted_at)));
-    bytes > LEAST_BYTES.max(parent.budget_bytes() / BUDGET_DIVISOR)
+    let children = parent.place.job_state.small_children.load(Relaxed) as usize;
+    bytes > LEAST_BYTES.max(parent.budget_bytes() / BUDGET_DIVISOR.max(CROWD_DIVISOR * children))
 }
 
 /// A figure that rises with each page that is copied or filled.

@@ -155,8 +155,7 @@ impl Job {
 
 /// Tells the agent how the cache stands, and returns the share that it may use.
 pub(super) fn exchange(standing: Standing) -> Option<Share> {
-    let Job { place: Place { job_state, slot, inherited_bytes, has_far_children, .. }, cache, store, older, .. } =
-        JOB.get()?;
+    let Job { place: Place { job_state, slot, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
     // Such a worker is outside the budget.
     if older.is_some() && !has_far_children {
         return None;
@@ -171,13 +170,14 @@ pub(super) fn exchange(standing: Standing) -> Option<Share> {
         is_starved,
         is_evicting,
     } = standing;
+    let inherited_bytes = usize::try_from(slot.inherited_bytes.load(SeqCst)).ok()?;
     slot.is_starved.store(is_starved, SeqCst);
     let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
     slot.activity.store(activity, SeqCst);
     for (figure, bytes) in [
-        (&slot.local_bytes, local_bytes.saturating_sub(*inherited_bytes)),
+        (&slot.local_bytes, local_bytes.saturating_sub(inherited_bytes)),
         (&slot.file_bytes, file_bytes),
-        (&slot.fixed_bytes, fixed_bytes.saturating_sub(*inherited_bytes)),
+        (&slot.fixed_bytes, fixed_bytes.saturating_sub(inherited_bytes)),
         (&slot.cached_bytes, cached_bytes),
         (&slot.stuck_bytes, stuck_bytes),
         (&slot.heap_bytes, heap_bytes),
@@ -187,7 +187,7 @@ pub(super) fn exchange(standing: Standing) -> Option<Share> {
     slot.idle_measures.fetch_add(u64::from(!is_evicting), SeqCst);
     let share_bytes = usize::try_from(slot.share_bytes.load(SeqCst)).ok().filter(|&bytes| bytes > 0)?;
     Some(Share {
-        bytes: share_bytes + fixed_bytes.min(*inherited_bytes),
+        bytes: share_bytes + fixed_bytes.min(inherited_bytes),
         bound_bytes: usize::try_from(job_state.bound_bytes()).ok()? + inherited_bytes,
     })
 }

@@ -20,6 +20,7 @@ mod reads;
 mod rescue;
 mod snapshot;
 mod userfault;
+mod windows;
 
 use std::cell::RefCell;
 use std::collections::HashMap;

@@ -15,11 +15,6 @@ use super::memory::Ending;
 use super::readers::Effort;
 use super::{Guardian, Outcome};
 
-/// Each window may hold half of the budget, and all of them together the whole. But none is smaller than this.
-const LEAST_WINDOW_BYTES: usize = 24 << 20;
-/// Together they hold only this fraction, if workers need the rest.
-const WINDOWS_DIVISOR: usize = 4;
-
 pub(crate) struct Read {
     pub descendant: u64,
     /// Within one line.
@@ -89,25 +84,10 @@ impl Guardian {
         }
     }
 
-    /// The most that each descendant's window may hold now.
-    fn window_bytes(&self) -> usize {
-        let budget_bytes = usize::try_from(self.job_state.budget_bytes()).unwrap_or(usize::MAX);
-        let has_workers = self.job_state.has_had_workers.load(std::sync::atomic::Ordering::Relaxed);
-        let even_bytes = budget_bytes / if has_workers { WINDOWS_DIVISOR } else { 1 } / self.descendants.len().max(1);
-        even_bytes.min(budget_bytes / 2).max(LEAST_WINDOW_BYTES)
-    }
-
-    /// Cuts back the windows of those that read no more, after the budget has fallen or others have come to share it.
-    pub(crate) fn fit_windows(&self) {
-        let window_bytes = self.window_bytes();
-        for one in self.descendants.values() {
-            one.snapshot.borrow_mut().trim_window(window_bytes);
-        }
-    }
-
     fn deliver(&self, read: Read, bytes: &[u8]) -> Result<(), Ending> {
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let Some(userfault) = &one.userfault else { return Ok(()) };
+        self.job_state.windows.activity.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         one.memory.deliver((read.range, bytes), userfault, &mut one.snapshot.borrow_mut(), self.window_bytes())
     }
 

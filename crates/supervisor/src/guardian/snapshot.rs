@@ -48,6 +48,11 @@ impl Snapshot {
         self.present.gaps(range).next().is_none()
     }
 
+    /// What its window holds.
+    pub fn window_bytes(&self) -> usize {
+        self.present_bytes
+    }
+
     /// Cuts the oldest bytes out of the window, until it holds at most `most_bytes`.
     pub fn trim_window(&mut self, most_bytes: usize) {
         let Some(window) = &self.window else { return };

@@ -1,4 +1,4 @@
-//! An order to lower a budget is met or fails, and never ends the job.
+//! A job keeps to its budget, whatever holds its memory. An order to lower that is met or fails, and never ends the job.
 
 use farside_e2e::{Cluster, Outcome, Program, Run, Running, Signal, command, skip, wait_until};
 use farside_launch::memory::process_bytes;
@@ -12,15 +12,17 @@ struct Holder {
 
 impl Holder {
     fn start(options: &[&str]) -> Self {
-        let cluster = Cluster::start(3, "512MiB");
+        let cluster = Cluster::start(3, "768MiB");
         let job = cluster.run(&[&["--name=holder"], options].concat(), Program::compile("holder.c", &[]).stock).start();
         Self { job, cluster }
     }
 
-    /// No two of a test's lines may be alike.
     fn hold(&mut self, line: &str) {
+        let count = |job: &Running| job.stdout().lines().filter(|it| *it == line).count();
+        let before = count(&self.job);
         self.job.send_line(line);
-        self.job.wait_for_output(&format!("{line}\n"));
+        wait_until(line, || count(&self.job) > before || !self.job.is_running());
+        assert!(self.job.is_running(), "{}", self.job.stderr());
     }
 
     fn order(&self, size: &str) -> Outcome {
@@ -72,21 +74,40 @@ fn a_child_that_is_forked_after_a_lowering_keeps_to_the_new_budget() {
     let mut holder = Holder::start(&["--local-memory=2GiB"]);
     holder.hold("table 300");
     holder.order("128MiB").success();
-    holder.hold("child 0");
+    holder.hold("reader 0");
     wait_until("the parent to make room", || holder.size_mib() <= 128);
     holder.job.finish().success();
 }
 
 #[test]
-fn an_idle_child_gives_up_what_it_has_read_when_the_budget_falls() {
+fn an_idle_child_gives_up_what_it_has_read_when_a_raised_budget_falls() {
     let mut holder = Holder::start(&["--local-memory=64MiB"]);
     holder.hold("table 300");
     holder.order("1GiB").success();
-    holder.hold("child 0");
-    assert!(holder.size_mib() > 250, "the raised budget has not reached the child");
+    // This ends only if the raised budget has reached the child.
+    holder.hold("reader 250");
     holder.order("160MiB").success();
     assert!(holder.size_mib() <= 160);
     holder.finish_within_its_budget();
+}
+
+#[test]
+fn children_that_read_their_parents_heap_take_their_room_from_its_cache() {
+    let mut holder = Holder::start(&["--local-memory=200MiB"]);
+    holder.hold("table 300");
+    holder.hold("reader 0");
+    holder.hold("reader 0");
+    wait_until("the job to fit", || holder.size_mib() <= 200);
+    holder.job.finish().success();
+}
+
+#[test]
+fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
+    let mut holder = Holder::start(&["--local-memory=400MiB"]);
+    holder.hold("table 420");
+    holder.hold("writers 6");
+    wait_until("the job to fit", || holder.size_mib() <= 400);
+    holder.job.finish().success();
 }
 
 /// The job holds over 100 MiB in these ways, and cannot evict that.

@@ -64,8 +64,14 @@ pub struct Census {
 impl Sizes {
     fn of(slot: &ProcessSlot) -> Option<(u32, Self)> {
         let pid = Some(slot.pid.load(SeqCst)).filter(|&pid| pid != 0)?;
-        let [resident, anonymous, part, anonymous_part_bytes] =
-            process_sizes(pid, "smaps_rollup", ["Rss:", "Anonymous:", "Pss:", "Pss_Anon:"])?;
+        let keys = ["Rss:", "Anonymous:", "Pss:", "Pss_Anon:", "Pss_Shmem:", "Private_Dirty:"];
+        let [resident, anonymous, part, anonymous_part_bytes, shared_memory_part, private] =
+            process_sizes(pid, "smaps_rollup", keys)?;
+        // A worker's resident size does not show that it has written over an inherited page, or that all others have let that go.
+        let own_bytes = private.saturating_sub(shared_memory_part).min(anonymous_part_bytes);
+        if slot.pid.load(SeqCst) == pid {
+            slot.inherited_bytes.fetch_min(anonymous.saturating_sub(own_bytes), SeqCst);
+        }
         let counted_bytes = anonymous.saturating_sub(slot.inherited_bytes.load(SeqCst));
         let sizes = Self {
             mapped_bytes: resident.saturating_sub(anonymous),

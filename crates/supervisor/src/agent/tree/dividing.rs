@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use farside_governor::processes::{Claim, divide};
-use farside_launch::ProcessSlot;
+use farside_governor::processes::{Claim, STEP_BYTES, divide};
 use farside_launch::memory::process_bytes;
+use farside_launch::{LEAST_WINDOW_BYTES, ProcessSlot};
 
 use super::{Program, Tree};
 use crate::agent::watch::stopping::is_stopped;
@@ -94,11 +94,32 @@ impl Tree {
         holders.into_iter().filter(|holder| wait.has_hope_for(holder)).count() > 0
     }
 
+    /// The large windows, as a process whose least cache is their least size.
+    fn claim_for_windows(&mut self, count: u64) -> Claim {
+        let windows = &self.job_state.windows;
+        let activity = windows.activity.load(SeqCst);
+        if self.window_activity.0 != activity {
+            self.window_activity = (activity, Instant::now());
+        }
+        let fixed_bytes = count * LEAST_WINDOW_BYTES - STEP_BYTES;
+        Claim {
+            share_bytes: count * windows.share_bytes.load(SeqCst),
+            fixed_bytes,
+            cached_bytes: windows.held_bytes.load(SeqCst).saturating_sub(fixed_bytes),
+            heap_bytes: windows.most_bytes.load(SeqCst).saturating_sub(fixed_bytes),
+            is_busy: self.window_activity.1.elapsed() < BUSY_TIME,
+            is_starved: false,
+        }
+    }
+
     /// Leaves `spare_bytes` to nobody. A process that has no share yet waits for one, and gets it only if it `may_grow`.
     fn set_shares(&mut self, mut spare_bytes: u64, may_grow: bool) {
-        let mut others_bytes = if self.settings.has_far_children { self.locals.bytes() } else { 0 };
-        let (mut local_bytes, mut far, mut claims) =
-            (others_bytes.min(self.locals.further_bytes()), Vec::new(), Vec::new());
+        let (mut others_bytes, mut local_bytes) = if self.settings.has_far_children {
+            (self.locals.unwindowed_bytes(), self.locals.further_bytes())
+        } else {
+            (0, 0)
+        };
+        let (mut far, mut claims) = (Vec::new(), Vec::new());
         let new_bytes = self.new_steps.bytes(&self.locals);
         others_bytes += new_bytes;
         local_bytes += new_bytes;
@@ -136,13 +157,19 @@ impl Tree {
         let sharing = self.census.sharing();
         others_bytes += sharing.inherited_bytes;
         let repeated_bytes = sharing.repeated_bytes.saturating_sub(common_bytes);
+        let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
+        let windows = &self.job_state.windows;
+        let window_count = windows.count.load(SeqCst);
+        if window_count > 0 {
+            claims.push(self.claim_for_windows(window_count));
+        }
         let shares = divide(self.job_state.budget_bytes(), others_bytes + spare_bytes, repeated_bytes, &claims);
+        windows.share_bytes.store(shares.get(far.len()).map_or(0, |bytes| bytes / window_count), SeqCst);
         far.iter()
             .zip(shares)
             .filter(|(slot, _)| may_grow || slot.share_bytes.load(SeqCst) > 0)
             .for_each(|(slot, bytes)| slot.share_bytes.store(bytes, SeqCst));
         if self.programs.len() > 1 || others_bytes > 0 {
-            let heap_bytes = claims.iter().map(|claim| claim.heap_bytes).sum();
             let local_bytes =
                 local_bytes.saturating_sub(sharing.repeated_bytes.saturating_sub(sharing.inherited_bytes));
             self.watch.note_sums(local_bytes, heap_bytes, self.job_state.peak_reserved_bytes.load(SeqCst));

@@ -51,6 +51,7 @@ pub struct Locals {
     local_first: AtomicU32,
     bytes: AtomicU64,
     further_bytes: AtomicU64,
+    unwindowed_bytes: AtomicU64,
     checkpoint: Checkpoint,
 }
 
@@ -71,6 +72,7 @@ impl Locals {
             local_first: AtomicU32::new(0),
             bytes,
             further_bytes,
+            unwindowed_bytes: AtomicU64::new(0),
             checkpoint,
         })
     }
@@ -138,6 +140,11 @@ impl Locals {
     /// The part of that which is in no seated process's resident size.
     pub(super) fn further_bytes(&self) -> u64 {
         self.further_bytes.load(Relaxed)
+    }
+
+    /// The part of their size that is not in [large windows](farside_launch::Windows).
+    pub(super) fn unwindowed_bytes(&self) -> u64 {
+        self.unwindowed_bytes.load(Relaxed)
     }
 
     /// Of the seated processes' resident data, the part that is ascribed to those who share it.
@@ -292,7 +299,9 @@ impl Locals {
                 let (start, programs) = (Instant::now(), self.living_programs());
                 job_state.newest_program.store(programs.last().copied().unwrap_or(0), Relaxed);
                 let lent_bytes = if before.is_empty() { 0 } else { self.lent_bytes() };
+                let windowed_bytes = job_state.windows.held_bytes.load(Relaxed);
                 let now = self.sizes(job_state, &programs);
+                job_state.small_children.store(now.len().try_into().unwrap_or(u32::MAX), Relaxed);
                 // Until its `exec`, a new child seems to have its parent's memory.
                 let lasting_bytes = |pid, old: u64, new: u64| if programs.contains(pid) { new } else { new.min(old) };
                 let lasting = || {
@@ -300,6 +309,10 @@ impl Locals {
                 };
                 // What a forked child reads of its parent's heap is in shared memory.
                 self.bytes.store(lasting().map(|(pid, bytes)| bytes + now[pid][1]).sum(), Relaxed);
+                let shared_bytes: u64 = lasting().map(|(pid, _)| now[pid][1]).sum();
+                let unwindowed_bytes =
+                    self.bytes() - shared_bytes.min(windowed_bytes.max(job_state.windows.held_bytes.load(Relaxed)));
+                self.unwindowed_bytes.store(unwindowed_bytes, Relaxed);
                 *self.counted.lock().unwrap_or_else(PoisonError::into_inner) = lasting().map(|(&pid, _)| pid).collect();
                 self.further_bytes.store(self.bytes().saturating_sub(lent_bytes), Relaxed);
                 let large_bytes = SMALL_BYTES.max(job_state.budget_bytes() / LARGE_DIVISOR);

@@ -104,6 +104,8 @@ pub struct Tree {
     heaps: u32,
     /// `None` if all were within their shares at the last look.
     room_wait: Option<RoomWait>,
+    /// The forked children's windows' count of activity, and when that last changed.
+    window_activity: (u64, Instant),
     checkpoint: Checkpoint,
     audience: Audience,
     locals: Arc<Locals>,
@@ -148,6 +150,7 @@ impl Tree {
             programs,
             heaps,
             room_wait: None,
+            window_activity: (0, Instant::now()),
             checkpoint,
             audience,
             locals,
@@ -302,7 +305,8 @@ impl Tree {
         events.extend(self.door.iter().map(|door| PollFd::new(&door.listener, PollFlags::IN)));
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
-        let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && self.locals.bytes() == 0 && !self.has_new_steps();
+        let has_small_children = self.locals.bytes() > 0 || self.job_state.windows.count.load(SeqCst) > 0;
+        let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && !has_small_children && !self.has_new_steps();
         // The heap of one that steps down must go at once, as a container's agent ends with its first process.
         let period =
             if is_alone && !self.job_state.has_first_stepped_down.load(SeqCst) { IDLE_PERIOD } else { DIVIDING_PERIOD };
