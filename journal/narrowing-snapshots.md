@@ -46,11 +46,11 @@ The scenarios themselves, with the checker unchanged. Their requests depend on t
 `family` has four processes with a heap of 250 MiB, and room for 874 in all. We replayed its last run on larger lenders. At the second of those syncs the job took 1,034 MiB, for about 790 of distinct data by our count.
 So an exact design would fit with a tenth to spare, and the load could ask for 1,000. We know these parts of the excess:
 
-- A line that goes to the shared cache counts as changed, since sectors are written without an event. So a scan under a random plan kept 56 MiB of old bytes that were not old. Without them the first of the two syncs would have fitted.
+- A line that goes to the shared cache counts as changed, since sectors are written without an event. So a scan under a random plan kept 56 MiB of old bytes that were not old. Without them the first of the two syncs would have fitted. That has [since been mended](bugs/workers-sync-is-refused-because-of-a-plan.md).
 - An inherited block that a worker frees stays in its snapshot.
 - A sync copies the mapped pages that a worker shares with its parent.
 
-A cluster that really lacks the room still [ends a job whose child has synced](../tests/bugs/README.md). A worker's lines that are dirty or not adopted still count more than once; the budget bounds those.
+In a cluster that really lacks the room, [the parent's changes stay local](bugs/synced-snapshot-without-room-ends-the-job.md). A worker's lines that are dirty or not adopted still count more than once; the budget bounds those.
 A shelf of old bytes goes back only with its last line, so the room that is freed serves that parent first.
 
 ## What it costs

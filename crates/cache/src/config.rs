@@ -82,6 +82,8 @@ pub struct ForkHooks {
     pub redirect_snapshots: fn(StoredLine, StoredLine),
     /// Called when the lenders have no room for a line's old bytes. It says whether it has had all snapshots released.
     pub rescue_snapshots: fn() -> bool,
+    /// Called when it has not, so that the changed lines stay in local memory.
+    pub warn_of_local_changes: fn(&farside_store::Refused),
     /// Whether other heaps of the job's are kept only for forked children.
     pub has_orphaned_heaps: fn() -> bool,
     /// Waits until those of them are freed whose children have gone.
@@ -106,6 +108,7 @@ impl Config {
             forks: ForkHooks {
                 redirect_snapshots: |_, _| (),
                 rescue_snapshots: || false,
+                warn_of_local_changes: |_| (),
                 has_orphaned_heaps: || false,
                 await_room_of_orphaned_heaps: || (),
             },

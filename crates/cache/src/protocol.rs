@@ -145,8 +145,10 @@ pub enum Event {
     Snapshot,
     /// A drain or a snapshot is on two lenders.
     EndDrain,
-    /// Rewritten code wants it by the sector.
+    /// Rewritten code wants it by the sector. Beside a forked child's snapshot, its sectors are only read at first.
     Share,
+    /// They may be written from now on.
+    AllowStores,
     /// Somebody wants it in another way.
     Recall,
     /// Every set has been seen without a sector of it, since the recall that began in the given epoch.
@@ -327,6 +329,7 @@ impl Line {
             (_, Event::EndDrain) if !is_drained => (Self { drains: self.drains - 1, ..self }, &[Bump]),
 
             (Absent, Event::Share) if stored && is_drained => (new_epoch(to(Shared)), &[Publish, Bump, Admit]),
+            (Shared, Event::AllowStores) => (new_epoch(self), &[]),
             (Shared, Event::Recall) => (to(Recalling), &[Publish]),
             (Recalling, Event::Recalled(epoch)) if epoch == self.epoch => (to(Absent), &[Publish]),
 

@@ -167,11 +167,11 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             return false;
         };
         let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
-        let is_shared = self.is_shared(address);
-        if is_shared {
+        let takes_stores = self.lines.takes_stores(address);
+        if takes_stores {
             sector.write(address % SECTOR_BYTES, from);
         }
-        is_shared
+        takes_stores
     }
 
     /// Stores any bytes, up to the first sector whose way this thread does not predict. Returns how many that is.
@@ -203,6 +203,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             // SAFETY: passed on to the caller.
             let mut is_stored = self.is_shared(address) && unsafe { self.try_store(address, from) };
             while !is_stored {
+                self.lines.allow_stores(address);
                 let Some(found) = self.sectors.find_or_add(&self.lines, address) else {
                     // SAFETY: passed on to the caller.
                     unsafe { move_short(from.as_ptr(), address as *mut u8, from.len()) };
@@ -213,7 +214,8 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
                 table.index.prefetch(address - NEIGHBOUR_BYTES);
                 table.index.prefetch(address + NEIGHBOUR_BYTES);
                 let write = |sector: &mut Sector| sector.write(address % SECTOR_BYTES, from);
-                is_stored = edit(table.ring.way(found.way), address, || self.is_shared(address), write).is_some();
+                is_stored =
+                    edit(table.ring.way(found.way), address, || self.lines.takes_stores(address), write).is_some();
             }
         }
     }
@@ -224,6 +226,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
     /// The program may write the bytes, of which there are as many as in both slices.
     #[inline(always)]
     pub unsafe fn exchange(&self, address: usize, old: &[u8], new: &[u8]) -> bool {
+        self.lines.allow_stores(address);
         let predicted = self.guess_way(address, new.len(), true);
         let way = predicted.filter(|way| way.tag().is_for(address)).or_else(|| self.find_way(address));
         // Without closures, so that a constant width reaches the write.
@@ -231,7 +234,7 @@ impl<L: Lines, B: Lenders> SharedCache<L, B> {
             return false;
         };
         let Some(mut sector) = way.lock_if(&critical, |tag| tag.is_for(address)) else { return false };
-        let holds = self.is_shared(address) && sector.holds(address % SECTOR_BYTES, old);
+        let holds = self.lines.takes_stores(address) && sector.holds(address % SECTOR_BYTES, old);
         if holds && old.iter().ne(new) {
             sector.write(address % SECTOR_BYTES, new);
         }

@@ -29,7 +29,7 @@
 //!
 //! - The owner shares a line only when all of it is on the lenders, and after telling other readers to keep out.
 //! - A sector is given a way only under its set's lock, by a thread that its line's [`Occupancy`] has then admitted. It is written
-//!   only under that way's lock, by a thread that has then seen its line to be shared.
+//!   only under that way's lock, by a thread that has then seen its line to be shared, and to take stores.
 //! - A recall first closes the occupancy and publishes that the line is not shared, and then visits every set of the regions that were
 //!   admitted. So no sector is added or written behind it, and it ends only when all are gone, which they are only once they are clean.
 //! - An access in place is always right: if its line is shared, it faults, and the fault recalls the line.

@@ -12,6 +12,14 @@ pub trait Lines {
     /// begins a recall. It is called under spin locks, so it takes no lock.
     fn is_shared(&self, address: usize) -> bool;
 
+    /// Whether it is shared, and not only for loads. It is called as [`is_shared`](Self::is_shared) is.
+    fn takes_stores(&self, address: usize) -> bool {
+        self.is_shared(address)
+    }
+
+    /// If the line is shared only for loads, returns when that has ceased for a moment, in one way or the other.
+    fn allow_stores(&self, _address: usize) {}
+
     /// The occupancy of a far address's line, which the owner opens and closes.
     fn occupancy(&self, address: usize) -> &Occupancy;
 

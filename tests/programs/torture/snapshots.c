@@ -331,7 +331,39 @@ CASE(workers_child_keeps_what_the_worker_has_overwritten) {
 }
 
 CASE(no_room_for_old_bytes) { overwrite_beside_children(0); }
-CASE(no_room_for_synced_bytes) { overwrite_beside_children(1); }
+
+// The cluster holds the table once, and little more. The child has synced, so its snapshot has to stay there.
+CASE(no_room_for_synced_bytes) {
+    enum { PART = 16 * MIB, PARTS = 8 };
+    uint8_t *data = map(PARTS * PART, PROT_READ | PROT_WRITE);
+    for (int part = 0; part < PARTS; part++) fill(data + part * PART, PART, part);
+    int go[2], ready[2];
+    CHECK(!farside_sync() && !pipe(go) && !pipe(ready));
+    pid_t child = fork();
+    if (!child) {
+        CHECK(!farside_sync() && write(ready[1], "", 1) == 1 && !close(go[1]) && !read(go[0], &(char){0}, 1));
+        for (int part = 0; part < PARTS; part++) CHECK(is_filled(data + part * PART, PART, part));
+        _exit(0);
+    }
+    CHECK(!close(ready[1]) && read(ready[0], &(char){0}, 1) == 1);
+    // Its parent takes all the room that is left.
+    while (mmap(NULL, 4 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {}
+
+    // It overwrites, discards, punches and frees what the child has yet to read.
+    for (int part = 0; part < 5; part++) fill(data + part * PART, PART, 100 + part);
+    CHECK(!madvise(data + 5 * PART, PART, MADV_DONTNEED) && !data[5 * PART + MIB]);
+    fill(data + 5 * PART, PART, 105);
+    CHECK(!madvise(data + 6 * PART + PAGE, PAGE, MADV_DONTNEED) && !data[6 * PART + PAGE]);
+    CHECK(!munmap(data + 7 * PART + PART / 2, PART / 4));
+    CHECK(farside_sync() == -1 && errno == ENOMEM);
+
+    CHECK(!close(go[1]));
+    await(child);
+    CHECK(!farside_sync());
+    for (int part = 0; part < 6; part++) CHECK(is_filled(data + part * PART, PART, 100 + part));
+}
+
+CASE(no_room_beside_one_synced_child_of_four) { overwrite_beside_children(1); }
 
 // A bare MREMAP_DONTUNMAP moves an evicted page and leaves zeros, in the children of both kinds of fork. The last three block every signal.
 CASE(children_move_a_page_by_a_bare_call) {

@@ -1,4 +1,6 @@
-//! Failed write-backs. One ends the job, unless a sync is there to report it to the program.
+//! Failed write-backs. One ends the job, unless a sync is there to report it to the program, or no thread of the program's has asked for it.
+
+use std::cell::Cell;
 
 use farside_store::{Refused, Unreachable};
 
@@ -22,6 +24,12 @@ impl From<Refused> for SyncError {
     fn from(refused: Refused) -> Self {
         if is_outage(&refused) { Self::TooFewLenders } else { Self::Refused(refused) }
     }
+}
+
+thread_local! {
+    /// This thread evicts only to keep to the budget, as when another process of the job has taken a share. If that fails, the lines
+    /// stay. Whoever needs their room sends them again, and that failure counts.
+    pub(crate) static ARE_OWN_WRITES_OPTIONAL: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether lenders are lacking, and not room.

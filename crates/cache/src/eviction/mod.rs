@@ -28,7 +28,7 @@ use crate::budget::crowding::PATIENCE_NS;
 use crate::budget::footprint::most_split_lines;
 use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
 use crate::config::Config;
-use crate::eviction::failures::Failures;
+use crate::eviction::failures::{ARE_OWN_WRITES_OPTIONAL, Failures};
 use crate::eviction::parking::Parked;
 use crate::eviction::returned::Returned;
 use crate::lines::{LineGuard, Lines, Record};
@@ -344,11 +344,13 @@ impl Evictor {
         line.moved_at.await_remote_copies();
         let (id, place, sent_ns) = (line.id, line.place(), sys::now_ns());
         let start = line.frame.as_ref().expect("dirty bytes move into a frame").start();
+        let is_optional = ARE_OWN_WRITES_OPTIONAL.get();
         for run in line.pages_to_send().runs() {
             let range = page_range(start, &run);
             let from = ptr::slice_from_raw_parts(range.start as *const u8, range.len());
             let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
-            let purpose = Purpose::write_back(range.len(), move |result| self.written(id, sent_ns, result));
+            let purpose =
+                Purpose::write_back(range.len(), move |result| self.written(id, sent_ns, is_optional, result));
             line.writes += 1;
             // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
             line.ticket = unsafe { lane.submit(place.slab, Class::WriteBack, op, purpose) };
@@ -357,8 +359,8 @@ impl Evictor {
         lane.flush();
     }
 
-    /// Takes in one completed part of a line's write-back. A failure ends the job, unless a sync reports it.
-    fn written(&self, id: LineId, sent_ns: u64, result: Result<(), Unreachable>) {
+    /// Takes in one completed part of a line's write-back. A failure ends the job, unless a sync reports it or the write `is_optional`.
+    fn written(&self, id: LineId, sent_ns: u64, is_optional: bool, result: Result<(), Unreachable>) {
         let mut line = self.lines.line(id);
         line.writes -= 1;
         if let Err(error) = result {
@@ -368,7 +370,7 @@ impl Evictor {
             return;
         }
         let Some(error) = line.failure.take() else { return line.must(Event::Written) };
-        if !self.failures.report(&*error, sent_ns) {
+        if !self.failures.report(&*error, sent_ns) && !is_optional {
             self.config.end_job(&error);
         }
         line.must(Event::WriteFailed);

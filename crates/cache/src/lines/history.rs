@@ -7,6 +7,9 @@
 //! - Otherwise the event is refused until the [keeper](crate::services::keeper) has copied the line to another place on the
 //!   lenders. Its thread waits, or uses the memory in place.
 //!
+//! If the lenders have no room for that, and the snapshots must stay there, the line's *new* bytes stay in local memory instead.
+//! Nothing waits for a copy then, and nothing writes to the line's place. See journal/bugs/synced-snapshot-without-room-ends-the-job.md.
+//!
 //! A snapshot sees the first version that is later than its time, or else the line as it is. Its reader is told of each such
 //! place: at the fork, and then before the line changes.
 
@@ -18,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
-use farside_store::{Slab, Store, StoredLine};
+use farside_store::{Refused, Slab, Store, StoredLine};
 
 use super::LineGuard;
 use crate::address::{LineId, page_range};
@@ -29,25 +32,37 @@ use crate::sys::Lock;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(10);
 
-/// A slab that holds versions, and goes back to the lenders with the last of them.
+/// How a [`Shelf`] came to be one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// It was reserved for versions, so its spots can be used again.
+    Reserved,
+    /// An object that has been freed has left it.
+    Bequeathed,
+    /// Other lines live on in it, and only the places of freed ones are on loan. The address space still owns it.
+    Lent,
+}
+
+/// A slab that holds versions, and goes back to the lenders, or to its owner, with the last of them.
 pub(crate) struct Shelf {
     pub slab: Slab,
-    /// It was reserved for versions, and was not left by an object that has been freed.
-    pub is_reusable: bool,
+    pub origin: Origin,
     store: Arc<Store>,
     keeper_work: &'static KeeperWork,
 }
 
 impl Shelf {
-    pub fn new(slab: Slab, is_reusable: bool, store: &Arc<Store>, keeper_work: &'static KeeperWork) -> Arc<Self> {
+    pub fn new(slab: Slab, origin: Origin, store: &Arc<Store>, keeper_work: &'static KeeperWork) -> Arc<Self> {
         keeper_work.shelves.fetch_add(1, SeqCst);
-        Arc::new(Self { slab, is_reusable, store: Arc::clone(store), keeper_work })
+        Arc::new(Self { slab, origin, store: Arc::clone(store), keeper_work })
     }
 }
 
 impl Drop for Shelf {
     fn drop(&mut self) {
-        self.store.release(&[self.slab]);
+        if self.origin != Origin::Lent {
+            self.store.release(&[self.slab]);
+        }
         self.keeper_work.shelves.fetch_sub(1, SeqCst);
     }
 }
@@ -71,6 +86,8 @@ struct Version {
 pub(super) struct History {
     /// Oldest first.
     versions: Vec<Version>,
+    /// Some of the line's bytes were freed at this time, and had not been copied. Earlier snapshots still read them at its place.
+    owed_until: u64,
 }
 
 /// What the [keeper](crate::services::keeper) has yet to copy or sweep.
@@ -84,6 +101,8 @@ pub(crate) struct KeeperWork {
     /// Some of that may no longer be needed.
     pub is_sweep_due: AtomicBool,
     shelves: AtomicUsize,
+    /// Why no more versions can be had, if the keeper has given up for now.
+    pub refusal: Lock<Option<Refused>>,
 }
 
 impl KeeperWork {
@@ -120,11 +139,12 @@ impl LineGuard<'_> {
 
     /// The snapshots up to this time need a copy of what the lenders hold now, and do not have one.
     fn lacks_copy_until(&self) -> u64 {
+        let owed_until = self.history.as_ref().map_or(0, |history| history.owed_until);
         match self.state() {
-            _ if self.line.backing != Backing::Stored => 0,
             _ if self.versions().last().is_some_and(|last| last.epoch == Some(self.line.epoch)) => 0,
+            _ if self.line.backing != Backing::Stored => owed_until,
             // A later child has inherited the whole line.
-            State::Clean | State::Dirty => self.mapped_at,
+            State::Clean | State::Dirty => self.mapped_at.max(owed_until),
             _ => u64::MAX,
         }
     }
@@ -132,6 +152,46 @@ impl LineGuard<'_> {
     /// Whether the lenders' bytes must be copied before they may change.
     pub fn lacks_copy(&self) -> bool {
         self.lines.forks.any_within(self.current_since()..self.lacks_copy_until(), self.id)
+    }
+
+    /// Why the copy that the line lacks will not come soon. `None` if it will, or if none is needed.
+    pub fn refusal_of_copy(&self) -> Option<Refused> {
+        self.lacks_copy().then(|| self.lines.keeper_work.refusal.lock().clone())?
+    }
+
+    /// Asks for the copy that the line lacks, if any. False if there is none to wait for.
+    pub fn awaits_copy(&self) -> bool {
+        let awaits = self.lacks_copy() && self.refusal_of_copy().is_none();
+        if awaits {
+            self.lines.keeper_work.ask_for_copy(self.id);
+        }
+        awaits
+    }
+
+    /// Call it just before an event moves the line's epoch. Returns false if that must not happen yet.
+    pub(super) fn prepare_history_for(&mut self, event: Event) -> bool {
+        // While there are snapshots, a line that has just been shared takes no stores.
+        if event == Event::Share {
+            return true;
+        }
+        if self.refusal_of_copy().is_none() {
+            return self.leave_version();
+        }
+        match event {
+            // These write nothing to the line's place.
+            Event::Discard | Event::Punch | Event::Hollow => {
+                let (since, until) = (self.current_since(), self.lines.forks.tick());
+                self.history.get_or_insert_default().owed_until = until;
+                self.enlist(since..until);
+                true
+            }
+            Event::Evict | Event::WritePages(_) => {
+                self.is_stuck = true;
+                self.requeue(None);
+                false
+            }
+            _ => false,
+        }
     }
 
     /// Call it just before the lenders' bytes may change. Returns false if they must not yet.
@@ -189,14 +249,20 @@ impl LineGuard<'_> {
         let is_needless =
             |version: &mut Version| !forks.any_within(std::mem::replace(&mut since, version.until)..version.until, id);
         free.extend(history.versions.extract_if(.., is_needless).filter_map(|version| version.spot));
-        if self.history.take_if(|history| history.versions.is_empty()).is_some() {
+        let is_over = history.versions.is_empty() && !forks.any_within(0..history.owed_until, id);
+        if self.history.take_if(|_| is_over).is_some() {
             self.lines.keeper_work.with_history.lock().remove(&self.id);
         }
     }
 
     /// Whether no write to the line's place on the lenders is under way.
     pub fn is_at_rest(&self) -> bool {
-        !self.line.is_writing && self.line.drains == 0 && !self.line.has_sectors()
+        self.can_be_copied() && !self.line.has_sectors()
+    }
+
+    /// The same for a line that [lacks a copy](Self::lacks_copy). If that has sectors, none of them has been written.
+    pub fn can_be_copied(&self) -> bool {
+        !self.line.is_writing && self.line.drains == 0
     }
 
     /// Where the snapshot that is being taken finds the line, which is at rest. `None` if its child needs only zeros.

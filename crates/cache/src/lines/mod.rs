@@ -392,7 +392,10 @@ impl LineGuard<'_> {
             return false;
         }
         // Sectors are written without an event, so none may be there at a fork.
-        if event == Event::Share && lines.forks.is_forking() || next.epoch != self.line.epoch && !self.leave_version() {
+        if event == Event::Share && lines.forks.is_forking() {
+            return false;
+        }
+        if next.epoch != self.line.epoch && !self.prepare_history_for(event) {
             return false;
         }
         if next.epoch != self.line.epoch || !next.may_fetch_pages() {

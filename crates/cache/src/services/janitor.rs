@@ -14,6 +14,7 @@ use farside_store::lanes::Lanes;
 use crate::budget::Budget;
 use crate::budget::footprint::Measure;
 use crate::eviction::Evictor;
+use crate::eviction::failures::ARE_OWN_WRITES_OPTIONAL;
 use crate::lines::Lines;
 use crate::sys::{self, StatusFile};
 
@@ -25,6 +26,8 @@ const TURNS: u8 = 8;
 /// Ticks before a lane that is only reading counts as untended. Its own thread would rather receive the bytes itself,
 /// into its own processor self.
 const READ_TICKS: u32 = 8;
+/// Nothing is evicted for the budget's sake for so long after a write has failed.
+const PAUSE_AFTER_FAILURE_NS: u64 = 1_000_000_000;
 /// Sockets are measured at one system call each, and this many a tick on average.
 const SOCKETS_PER_TICK: usize = 128;
 
@@ -36,6 +39,7 @@ pub(crate) fn start(evictor: &'static Evictor) -> io::Result<()> {
             Ok(status) => Janitor::new(evictor, status),
             Err(error) => return drop(started.send(Err(error))),
         };
+        ARE_OWN_WRITES_OPTIONAL.set(true);
         janitor.measure();
         drop(started.send(Ok(())));
         loop {
@@ -174,7 +178,12 @@ impl Janitor {
 
     /// Evicts until the charge fits again, after the rest of the process has grown.
     fn shrink(&self) {
-        while self.budget.charged_bytes() > self.budget.capacity_bytes() && self.evictor.free_some(Need::Demand, 0) {}
+        // In an outage each write fails at once.
+        let has_failed = || self.evictor.failures.any_since(sys::now_ns().saturating_sub(PAUSE_AFTER_FAILURE_NS));
+        while self.budget.charged_bytes() > self.budget.capacity_bytes()
+            && !has_failed()
+            && self.evictor.free_some(Need::Demand, 0)
+        {}
     }
 
     fn tend_lanes(&mut self) {

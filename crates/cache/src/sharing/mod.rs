@@ -2,6 +2,8 @@
 //!
 //! A line is shared only when all of it is on the lenders, and is published as unsettled before its version moves. Whoever
 //! wants a shared line in any other way, be it by a fault, a hint, a drain or a free, *recalls* it first.
+//!
+//! Beside a forked child's snapshot, a line is shared *read-only* until its first store. So only what is written costs a copy of old bytes.
 
 pub mod lenders;
 
@@ -9,7 +11,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use farside_abi::{LINE_BYTES, Reach};
@@ -47,6 +49,8 @@ struct Ledger {
 
 // SAFETY: an integer.
 unsafe impl Zeroable for Occupancy {}
+// SAFETY: zero is `false`.
+unsafe impl Zeroable for AtomicBool {}
 
 /// Shares lines and recalls them.
 pub struct Sharing {
@@ -64,6 +68,10 @@ pub struct Sharing {
     ledger: Box<Lock<Ledger>>,
     /// Each is opened and closed under its line's lock.
     occupancies: &'static [Occupancy; FAR_LINES],
+    /// Each changes under its line's lock, and means something only while that is shared.
+    are_read_only: &'static [AtomicBool; FAR_LINES],
+    /// Any of those has ever been set. Otherwise stores need not look there.
+    has_had_read_only_lines: AtomicBool,
     table: Table,
     budget: &'static Budget,
     lanes: &'static Lanes,
@@ -89,6 +97,8 @@ impl Sharing {
             is_forked: AtomicBool::new(false),
             ledger: Box::default(),
             occupancies: ZeroedArray::new()?.leak(),
+            are_read_only: ZeroedArray::new()?.leak(),
+            has_had_read_only_lines: AtomicBool::new(false),
             table,
             budget,
             lanes,
@@ -154,6 +164,8 @@ impl Sharing {
             let Some(line) = self.lines.line_at(address) else { break };
             let (id, machine, is_wanted) = (line.id, line.machine(), line.waiters > 0);
             let is_taken = line.holds > 0 || line.is_prefetched || !line.policy.may_share(sys::now_ns());
+            // Its stores could never be sent, and whoever has recalled it for one must not find it shared again.
+            let is_taken = is_taken || line.refusal_of_copy().is_some();
             if is_taken || line.pages().mapped.contains(address % LINE_BYTES / PAGE_BYTES) {
                 break;
             }
@@ -182,7 +194,12 @@ impl Sharing {
                     if self.lines.restrictions.is_restricted(address, Intent::Write) {
                         break;
                     }
-                    if is_unchanged(&line) && line.fire(Event::Share) {
+                    if !is_unchanged(&line) {
+                        continue;
+                    }
+                    // No fork gets past the ledger's lock.
+                    self.set_read_only(id, self.lines.forks.has_snapshots());
+                    if line.fire(Event::Share) {
                         self.occupancies[id.index()].open();
                         ledger.lines.insert(id);
                         return true;
@@ -197,6 +214,40 @@ impl Sharing {
             }
         }
         false
+    }
+
+    fn set_read_only(&self, id: LineId, is_read_only: bool) {
+        if is_read_only || self.has_had_read_only_lines.load(SeqCst) {
+            self.has_had_read_only_lines.store(true, SeqCst);
+            self.are_read_only[id.index()].store(is_read_only, SeqCst);
+        }
+    }
+
+    #[inline]
+    fn is_read_only(&self, address: usize) -> bool {
+        self.has_had_read_only_lines.load(SeqCst)
+            && LineId::of(address).is_some_and(|id| self.are_read_only[id.index()].load(SeqCst))
+    }
+
+    /// Waits until the forked children have their copy of a read-only line. If there is no room for that, it recalls the line.
+    #[cold]
+    fn end_read_only(&self, address: usize) {
+        let (_signals, mut wait) = (SignalMask::block(), SpinWait::default());
+        while let Some(mut line) = self.lines.line_at(address) {
+            let id = line.id;
+            if line.state() != State::Shared || !self.is_read_only(address) {
+                return;
+            }
+            if line.fire(Event::AllowStores) {
+                return self.set_read_only(id, false);
+            }
+            let is_refused = line.refusal_of_copy().is_some();
+            drop(line);
+            if is_refused {
+                return self.recall(id);
+            }
+            self.lanes.help_writes(&mut wait);
+        }
     }
 
     /// Gives the table its memory, if the budget has it.
@@ -295,6 +346,18 @@ impl farside_shared_cache::Lines for &Sharing {
     #[inline]
     fn is_shared(&self, address: usize) -> bool {
         self.table.reach(address) == Reach::Shared
+    }
+
+    #[inline]
+    fn takes_stores(&self, address: usize) -> bool {
+        self.is_shared(address) && !self.is_read_only(address)
+    }
+
+    #[inline]
+    fn allow_stores(&self, address: usize) {
+        if self.is_read_only(address) && self.is_shared(address) {
+            self.end_read_only(address);
+        }
     }
 
     #[inline]

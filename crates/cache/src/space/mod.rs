@@ -1,6 +1,7 @@
 //! Creating, committing, resizing and freeing objects: what the heap asks of the cache.
 
 mod adopted;
+mod loans;
 mod places;
 pub mod pool_room;
 mod stripe;
@@ -26,10 +27,11 @@ use crate::budget::Budget;
 use crate::budget::footprint::{MIN_LINE_BYTES, most_committed_bytes};
 use crate::config::Config;
 use crate::eviction::Evictor;
-use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf};
+use crate::lines::history::{Origin, PATIENCE, RETRY_PAUSE, Shelf};
 use crate::lines::{Layout, LineGuard, Lines};
 use crate::protocol::{Backing, Event, State};
 use crate::sharing::Sharing;
+use crate::space::loans::Loans;
 use crate::space::places::{Places, Vacancy};
 use crate::space::pool_room::PoolRoom;
 use crate::space::stripe::{Gaps, Stripe, places, slab_sizes};
@@ -86,6 +88,7 @@ struct Space {
     /// By object id.
     holdings: HashMap<u32, Holding>,
     places: Places,
+    loans: Loans,
     free_ids: Vec<u32>,
     /// Each label once, where an object can point to it for ever.
     sites: BTreeMap<&'static str, &'static &'static str>,
@@ -93,8 +96,8 @@ struct Space {
 
 impl Space {
     fn new(gaps: Gaps) -> Self {
-        let (holdings, places, free_ids, sites) = Default::default();
-        Self { gaps, holdings, places, free_ids, sites }
+        let (holdings, places, loans, free_ids, sites) = Default::default();
+        Self { gaps, holdings, places, loans, free_ids, sites }
     }
 
     fn holding(&mut self, object: Object) -> &mut Holding {
@@ -275,7 +278,7 @@ impl AddressSpace {
             may_move.then(|| space.gaps.take(count, 1)).flatten()
         };
         let taken = taken.ok_or(AllocError::NoAddresses(new_bytes))?;
-        if taken.start != old.end && self.committed(&old).any(|id| self.stays_split(id)) {
+        if taken.start != old.end && self.committed(&old).any(|id| self.stays_split(id) || self.gets_no_copy(id)) {
             space.gaps.give_back(taken);
             return Err(AllocError::Stuck);
         }
@@ -299,7 +302,7 @@ impl AddressSpace {
         let (layout, mut space) = self.lock();
         let (old, new) = (lines_inside(&range), lines_inside(&(target..target + range.len())));
         assert!(self.committed(&old).count() == old.len() && self.committed(&new).count() == 0);
-        if self.committed(&old).any(|id| self.stays_split(id)) {
+        if self.committed(&old).any(|id| self.stays_split(id) || self.gets_no_copy(id)) {
             return Err(AllocError::Stuck);
         }
         self.relocate(&layout, &old, to, new.start);
@@ -383,6 +386,7 @@ impl AddressSpace {
         let mut has_orphaned_heaps = (self.config.forks.has_orphaned_heaps)();
         loop {
             let may_get_room = self.lines.keeper_work.has_shelves();
+            space.loans.collect(&mut space.places, &self.store);
             match self.try_reserve(space, object, count, limit) {
                 Err(_) if std::mem::take(&mut has_orphaned_heaps) => (self.config.forks.await_room_of_orphaned_heaps)(),
                 Err(_) if may_get_room && began.elapsed() < patience => std::thread::sleep(RETRY_PAUSE),
@@ -550,17 +554,28 @@ impl AddressSpace {
         let (mut leaving, mut shelves) = (HashMap::<Slab, usize>::new(), HashMap::new());
         ids().for_each(|id| *leaving.entry(slab_of(id)).or_default() += 1);
         leaving.retain(|&slab, lines| *lines == space.places.lines_in(slab));
+        space.loans.collect(&mut space.places, &self.store);
         for id in ids() {
+            let mut loan = None;
             let line = self.when_possible(id, |line| {
                 if leaving.contains_key(&line.place().slab) {
-                    let new = |slab| Shelf::new(slab, false, &self.store, &self.lines.keeper_work);
+                    let new = |slab| Shelf::new(slab, Origin::Bequeathed, &self.store, &self.lines.keeper_work);
                     return line.bequeath_place(|slab| Arc::clone(shelves.entry(slab).or_insert_with(|| new(slab))));
+                }
+                if line.refusal_of_copy().is_some() {
+                    let shelf = Shelf::new(line.place().slab, Origin::Lent, &self.store, &self.lines.keeper_work);
+                    loan = Some(Arc::downgrade(&shelf));
+                    return line.bequeath_place(|_| shelf);
                 }
                 line.fire(Event::Decommit)
             });
             let (Place { slab, offset, .. }, is_stale) = (line.place(), line.machine().backing == Backing::Stale);
             drop(line);
-            space.places.vacate(object.id(), Vacancy { slab, offset, is_stale });
+            let vacancy = Vacancy { slab, offset, is_stale };
+            match loan {
+                Some(shelf) => space.loans.add(shelf, vacancy),
+                None => space.places.vacate(object.id(), vacancy),
+            }
         }
         let mut empty = space.places.remove_empty(object.id());
         empty.retain(|slab| !shelves.contains_key(slab));
@@ -592,6 +607,16 @@ impl AddressSpace {
         false
     }
 
+    /// Waits for the copy that forked children need of a line before it moves, and says whether there is no room for that.
+    fn gets_no_copy(&self, id: LineId) -> bool {
+        let mut wait = SpinWait::default();
+        while self.lines.line(id).awaits_copy() {
+            self.evictor.hurry(id);
+            self.lanes.help_writes(&mut wait);
+        }
+        self.lines.line(id).refusal_of_copy().is_some()
+    }
+
     /// Moves committed lines to the vacant ones of `object` from `to` on.
     fn relocate(&self, layout: &Layout, lines: &Range<usize>, object: Object, to: usize) {
         for (from, to) in self.committed(lines).map(|from| (from, LineId::new(from.index() - lines.start + to))) {
@@ -611,7 +636,13 @@ impl AddressSpace {
                     assert!(to.leave_version(), "a vacant line needs no copy");
                     break line.relocate(&mut to, object.id());
                 }
+                let refusal = line.refusal_of_copy();
                 drop((line, to, strays));
+                // Another thread has forked since the copies were made, and half of the block has moved.
+                if let Some(refused) = refusal {
+                    let why = format_args!("cannot move a block that the child of a `fork` may still read: {refused}");
+                    self.config.end_with(farside_abi::EXIT_REFUSED, why);
+                }
                 self.sharing.recall(from);
                 self.evictor.hurry(from);
                 self.evictor.evict(from, |line| matches!(line.state(), State::CleanPages | State::DirtyPages));

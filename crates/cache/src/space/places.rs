@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use farside_store::Slab;
 
 /// No object has this id. It has the vacancies that destroyed objects have left among other objects' lines.
-const NOBODY: u32 = 0;
+pub(super) const NOBODY: u32 = 0;
 
 /// Room for one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -4,13 +4,13 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use farside_cache::{Fork, ForkHooks};
 use farside_launch::forks::{LINES_IN_A_REPORT, Message, Report, WITHOUT_GUARDIAN};
 use farside_shelter::PerProcess;
-use farside_store::StoredLine;
+use farside_store::{Refused, StoredLine};
 use rustix_futex_sync::{Condvar, Mutex};
 
 use crate::c_library::glibc::post;
@@ -75,8 +75,13 @@ pub(super) fn hand_over_snapshot(connection: BorrowedFd) -> io::Result<()> {
     Report::Birth { fork: fork.0, start: job.cache.addresses().start }.send(socket, Some(connection))
 }
 
-pub(crate) const HOOKS: ForkHooks =
-    ForkHooks { redirect_snapshots, rescue_snapshots, has_orphaned_heaps, await_room_of_orphaned_heaps };
+pub(crate) const HOOKS: ForkHooks = ForkHooks {
+    redirect_snapshots,
+    rescue_snapshots,
+    warn_of_local_changes,
+    has_orphaned_heaps,
+    await_room_of_orphaned_heaps,
+};
 
 fn redirect_snapshots(from: StoredLine, to: StoredLine) {
     let guardian = GUARDIAN.get().expect("it has been told of the snapshots");
@@ -102,6 +107,16 @@ fn rescue_snapshots() -> bool {
         );
     }
     is_done
+}
+
+fn warn_of_local_changes(refused: &Refused) {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    if !HAS_WARNED.swap(true, SeqCst) {
+        post(format_args!(
+            "the job has changed memory that a child of its `fork` may still read, and there is no room to keep the old bytes: \
+             {refused}. The changes stay in local memory, beyond the budget, and cannot be synced until there is room"
+        ));
+    }
 }
 
 fn has_orphaned_heaps() -> bool {

@@ -244,6 +244,22 @@ fn a_sync_beside_a_forked_child_fails_in_an_outage() {
 }
 
 #[test]
+fn a_childs_first_sync_fails_in_an_outage_although_its_parent_has_to_make_room_for_it() {
+    let (cluster, program) = (Cluster::start(LENDERS, "256MiB"), Program::compile("syncs/first_in_a_child.c", &[]).far);
+    let mut job = cluster.run(&["--local-memory=64MiB", "--unreachable-timeout=3s"], program).start();
+    job.wait_for_output("ready");
+    (1..LENDERS).for_each(|lender| cluster.pause(lender));
+    for _ in 0..3 {
+        assert_eq!(sync(&mut job).0, "EIO");
+        std::thread::sleep(std::time::Duration::from_secs(2));
+    }
+    assert!(job.is_running(), "{}", job.stderr());
+    (1..LENDERS).for_each(|lender| cluster.resume(lender));
+    wait_until("a sync to succeed", || sync(&mut job).0 == "saved");
+    job.finish().success();
+}
+
+#[test]
 fn a_copy_of_local_memory_is_made_again_after_both_of_its_lenders_have_died() {
     for prefix in [FIRST_PROCESS, STEP, LOCAL_STEP] {
         let mut cluster = Cluster::start(2, "64MiB");

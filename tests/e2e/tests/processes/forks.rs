@@ -75,7 +75,6 @@ as_on_local_memory! {
 #[test]
 fn a_child_that_cannot_be_served_ends_the_whole_job_with_one_message() {
     for (case, words) in [
-        ("no_room_for_synced_bytes", "no room to keep the old bytes"),
         ("workers_that_cannot_be_served", "cannot fork"),
         ("worker_that_cannot_fork", "cannot fork"),
         ("fork_under_a_filter_against_its_needs", "forbids `socketpair`"),
@@ -92,6 +91,18 @@ fn snapshots_become_local_if_the_lenders_have_no_room_for_them() {
     let outcome = run("no_room_for_old_bytes", 256);
     assert!(outcome.stderr.contains("now in local memory"), "{outcome:#?}");
     assert_eq!(outcome.success(), "ok\n");
+}
+
+#[test]
+fn a_parents_changes_stay_local_if_a_synced_childs_old_bytes_have_no_room() {
+    let outcome = run("no_room_for_synced_bytes", 192);
+    assert!(outcome.stderr.contains("The changes stay in local memory"), "{outcome:#?}");
+    assert_eq!(outcome.success(), "ok\n");
+}
+
+#[test]
+fn a_parent_goes_on_without_room_if_only_one_child_of_several_has_synced() {
+    assert_eq!(run("no_room_beside_one_synced_child_of_four", 256).success(), "ok\n");
 }
 
 #[test]

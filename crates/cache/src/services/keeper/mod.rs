@@ -11,9 +11,9 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use farside_abi::{EXIT_REFUSED, EXIT_UNREACHABLE, LINE_BYTES};
+use farside_abi::{EXIT_UNREACHABLE, LINE_BYTES};
 use farside_critical::SpinWait;
 use farside_store::lanes::{Lanes, MAX_COPIERS};
 use farside_store::{Placement, Refused, Slab, Store, Unreachable};
@@ -24,7 +24,7 @@ use crate::config::Config;
 use crate::eviction::Evictor;
 use crate::eviction::failures::{Failures, is_outage};
 use crate::lines::Lines;
-use crate::lines::history::{PATIENCE, RETRY_PAUSE, Shelf, Spot};
+use crate::lines::history::{Origin, PATIENCE, RETRY_PAUSE, Shelf, Spot};
 use crate::sys;
 
 /// Each copier's buffer is at most this fraction of the budget.
@@ -33,8 +33,12 @@ const COPIER_BUDGET_DIVISOR: usize = 64;
 const MAX_LINES_AHEAD: usize = 16;
 /// New shelves have room for a quarter as many versions as there are, up to this many.
 const MAX_SHELF_LINES: usize = 128;
+/// A shelf goes back only with its last version. So it holds at most this fraction of all versions, or one.
+const SHELF_DIVISOR: usize = 64;
 /// Lenders that have long been silent are not waited for. Those that have just come back get this long to be noticed.
 const OUTAGE_NS: u64 = 3_000_000_000;
+/// Between two looks for room, while changed lines stay local for want of it.
+const PROBING_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>, cores: usize) -> io::Result<()> {
     let (config, lines, lanes, failures) = (evictor.config, evictor.lines, evictor.lanes, &evictor.failures);
@@ -44,7 +48,21 @@ pub(crate) fn start(evictor: &'static Evictor, store: Arc<Store>, cores: usize) 
     sys::spawn("farside-keeper", move || {
         lines.keeper_work.keeper.get_or_init(std::thread::current);
         let (placement, free, busy, ahead) = (Placement::new(0), Vec::new(), Vec::new(), VecDeque::new());
-        Keeper { config, lines, lanes, failures, store, placement, free, idle, busy, ahead }.run()
+        Keeper {
+            config,
+            lines,
+            lanes,
+            failures,
+            store,
+            placement,
+            free,
+            idle,
+            busy,
+            ahead,
+            probe_at: None,
+            waited_in_vain: None,
+        }
+        .run()
     })
 }
 
@@ -60,6 +78,10 @@ struct Keeper {
     busy: Vec<(Copier, Copying)>,
     /// Lines that a sweep is about to change, nearest first.
     ahead: VecDeque<LineId>,
+    /// When to look for room again, if it has given up.
+    probe_at: Option<Instant>,
+    /// The phase of the forks in which it last did.
+    waited_in_vain: Option<u64>,
 }
 
 /// A copy that is under way. It counts only if the line still has `epoch` afterwards.
@@ -79,6 +101,8 @@ impl Keeper {
             self.sweep_if_due();
             if self.idle.is_empty() {
                 std::thread::park();
+            } else if let Some(probe_at) = self.probe_at {
+                self.await_room(probe_at);
             } else if let Some(id) = self.next_wanted() {
                 self.keep(id);
             } else if let Some(id) = self.ahead.pop_front() {
@@ -87,6 +111,37 @@ impl Keeper {
                 std::thread::park();
             }
         }
+    }
+
+    /// From now on the lines that lack a copy keep their new bytes in local memory.
+    fn give_up(&mut self, refused: Refused) {
+        (self.config.forks.warn_of_local_changes)(&refused);
+        *self.lines.keeper_work.refusal.lock() = Some(refused);
+        self.probe_at = Some(Instant::now() + PROBING_PERIOD);
+        self.waited_in_vain = Some(self.lines.forks.phase());
+    }
+
+    /// It waits at length for room only once for each fork.
+    fn patience(&self, refused: &Refused) -> Duration {
+        if self.waited_in_vain == Some(self.lines.forks.phase()) && !is_outage(refused) {
+            RETRY_PAUSE
+        } else {
+            PATIENCE
+        }
+    }
+
+    /// Takes up its work again if there is room, or if no snapshot is left that needs any.
+    fn await_room(&mut self, probe_at: Instant) {
+        if self.lines.forks.has_snapshots() && self.free.is_empty() {
+            if Instant::now() < probe_at {
+                return std::thread::park_timeout(probe_at - Instant::now());
+            }
+            self.probe_at = Some(Instant::now() + PROBING_PERIOD);
+            let Ok(slabs) = self.store.reserve_spare(&[LINE_BYTES as u64], &mut self.placement) else { return };
+            self.store.release(&slabs);
+        }
+        *self.lines.keeper_work.refusal.lock() = None;
+        self.probe_at = None;
     }
 
     fn is_being_copied(&self, id: LineId) -> bool {
@@ -108,7 +163,8 @@ impl Keeper {
         let mut free_spots = HashMap::<Slab, usize>::new();
         self.free.iter().for_each(|spot| *free_spots.entry(spot.shelf.slab).or_default() += 1);
         let is_in_use = |spot: &Spot| Arc::strong_count(&spot.shelf) > free_spots[&spot.shelf.slab];
-        let stay: Vec<_> = self.free.iter().map(|spot| spot.shelf.is_reusable && is_in_use(spot)).collect();
+        let stay: Vec<_> =
+            self.free.iter().map(|spot| spot.shelf.origin == Origin::Reserved && is_in_use(spot)).collect();
         let mut stay = stay.into_iter();
         self.free.retain(|_| stay.next() == Some(true));
     }
@@ -123,7 +179,7 @@ impl Keeper {
             if !line.lacks_copy() {
                 return;
             }
-            let (place, epoch) = (line.is_at_rest().then(|| line.place()), line.machine().epoch);
+            let (place, epoch) = (line.can_be_copied().then(|| line.place()), line.machine().epoch);
             drop(line);
             let Some(place) = place else {
                 self.lanes.help_writes(&mut wait);
@@ -144,22 +200,15 @@ impl Keeper {
                 Err(refused) if is_outage(&refused) && began.elapsed() < self.store.unreachable_timeout() => {
                     std::thread::sleep(RETRY_PAUSE);
                 }
-                Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE => {
+                Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= self.patience(&refused) => {
                     if is_outage(&refused) {
                         self.config
                             .end_with(EXIT_UNREACHABLE, format_args!("far memory cannot be written twice: {refused}"));
                     }
-                    if (self.config.forks.rescue_snapshots)() {
-                        return;
+                    if !(self.config.forks.rescue_snapshots)() {
+                        self.give_up(refused);
                     }
-                    self.config.end_with(
-                        EXIT_REFUSED,
-                        format_args!(
-                            "the job has changed memory that a child of its `fork` may still read, and there is no room \
-                             to keep the old bytes: {refused}. Each line of 2 MiB that changes while a forked child \
-                             lives takes far memory twice"
-                        ),
-                    )
+                    return;
                 }
                 Err(_) => {
                     std::thread::sleep(RETRY_PAUSE);
@@ -249,10 +298,12 @@ impl Keeper {
 
     /// The shelves lie on different lenders, and are filled in turns. One pair would bound all the copiers together.
     fn add_shelves(&mut self, lines: usize) -> Result<(), Refused> {
-        let count = lines.min(self.idle.len() + self.busy.len());
+        let most_lines_each = (self.lines.keeper_work.with_history.lock().len() / SHELF_DIVISOR).max(1);
+        let count = lines.min(self.idle.len() + self.busy.len()).max(lines.div_ceil(most_lines_each));
         let slabs = self.store.reserve(&vec![(lines / count * LINE_BYTES) as u64; count], &mut self.placement)?;
-        let shelves =
-            Vec::from_iter(slabs.into_iter().map(|it| Shelf::new(it, true, &self.store, &self.lines.keeper_work)));
+        let shelves = Vec::from_iter(
+            slabs.into_iter().map(|it| Shelf::new(it, Origin::Reserved, &self.store, &self.lines.keeper_work)),
+        );
         for offset in (0..lines / count).map(|line| narrow(line * LINE_BYTES)) {
             self.free.extend(shelves.iter().map(|shelf| Spot { shelf: Arc::clone(shelf), offset }));
         }

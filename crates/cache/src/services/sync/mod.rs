@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
@@ -27,6 +27,7 @@ use crate::address::{LineId, PageSet, narrow, page_range};
 use crate::budget::{Budget, Frame};
 use crate::eviction::Evictor;
 use crate::eviction::failures::SyncError;
+use crate::lines::history::PATIENCE;
 use crate::lines::{LineGuard, Lines};
 use crate::pager::Pager;
 use crate::protocol::{Event, State};
@@ -85,7 +86,7 @@ impl Saver {
         let pool = self.pool_room.keep()?;
         self.save(|since_ns| {
             self.sharing.try_recall_all(since_ns);
-            self.send_dirty_lines(since_ns);
+            self.send_dirty_lines(since_ns)?;
             self.pool_room.lend(|rooms, further| {
                 self.pool_copy.update(&pool, rooms, since_ns);
                 further.iter().flatten().filter(|it| it.is_new).for_each(|it| self.local_copy.lock().add_room(it.slab));
@@ -182,13 +183,14 @@ impl Saver {
         Ok(())
     }
 
-    /// Gives up at the first failure since `since_ns`.
-    fn send_dirty_lines(&self, since_ns: u64) {
+    /// Gives up at the first failure since `since_ns`, and if a line's old bytes find no room although the children have had time to go.
+    fn send_dirty_lines(&self, since_ns: u64) -> Result<(), Refused> {
+        let began = Instant::now();
         // No line moves to another address while the layout is locked.
         let layout = self.lines.lock_layout();
         // Interception would make forked children depend on a process that has no far memory.
         if !self.lines.is_intercepting() && self.budget.all_lines().is_empty() {
-            return;
+            return Ok(());
         }
         self.lines.start_intercepting(&layout);
         // Ceded lines are in no queue, and lines pass between the two kinds meanwhile.
@@ -202,7 +204,12 @@ impl Saver {
             while is_due(&self.lines.line(id), self.lines) {
                 let is_window_full = self.evictor.is_window_full();
                 if self.evictor.failures.any_since(since_ns) {
-                    return;
+                    return Ok(());
+                }
+                if began.elapsed() >= PATIENCE
+                    && let Some(refused) = self.lines.line(id).refusal_of_copy()
+                {
+                    return Err(refused);
                 }
                 let may_leave = |line: &LineGuard| is_dirty(line) && !line.is_ceded();
                 if !is_window_full && (self.evictor.evict(id, may_leave) || self.send_snapshot(id)) {
@@ -212,6 +219,7 @@ impl Saver {
                 self.lanes.help_writes(&mut wait);
             }
         }
+        Ok(())
     }
 
     /// Saves a copy of a line whose dirty pages cannot be moved. It stays dirty. Returns false if it is not, or if an
