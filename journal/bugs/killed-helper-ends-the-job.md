@@ -1,6 +1,6 @@
 # A killed gatekeeper or guardian ends the job
 
-**Status:** mended in part. Neither process is replaced.
+**Status:** mended in part. The guardian is [replaced](../replacing-the-guardian.md) while it serves no child. The gatekeeper is not.
 
 - **Found by:** a test from outside.
 - **How it showed:** the status was 78, which tells a scheduler not to retry. With the agent killed too, the memory stayed lent. An orphan that lost all three helpers hung, and one that lost its guardian could be killed without a word.
@@ -10,4 +10,4 @@
 - **Cost:** one more file waits in the socket of each child.
 - **Not chosen:** a signal from the child's own socket, which would also come for the guardian's last answers, and could reach the next program. `SIGKILL`, as a pipeline would see one of its processes end.
 - **What is left:** a child takes no signal while a system call of its own waits for a page, and gets no alarm once the children outnumber a sixteenth of the limit on open files.
-- **Why there is no successor:** the kernel never offers again a call that a dead gatekeeper has taken, and every process would have to join anew before any of its calls could be decided. That was not tried.
+- **Why there is no successor otherwise:** see [the attempts](../replacing-the-guardian.md).

@@ -97,6 +97,7 @@ pub enum Message {
     /// To a parent: nobody reads these lines of this fork's snapshot any more.
     Unneeded(u64, Range<usize>),
     /// From the agent, with the guardian's end of the socket of the program that has the heap with this number.
+    /// The guardian sends it back if it cannot keep that.
     NewHeap(u32),
 }
 

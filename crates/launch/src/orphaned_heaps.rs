@@ -22,7 +22,7 @@ pub struct OrphanedHeaps {
 impl OrphanedHeaps {
     /// False if there are too many.
     pub fn add(&self, heap: u32, guardian: u32) -> bool {
-        let entry = u64::from(guardian) << u32::BITS | u64::from(heap);
+        let entry = entry_of(heap, guardian);
         self.places.iter().any(|place| place.compare_exchange(0, entry, SeqCst, SeqCst).is_ok())
     }
 
@@ -31,6 +31,15 @@ impl OrphanedHeaps {
         for place in &self.places {
             let _ =
                 place.fetch_update(SeqCst, SeqCst, |entry| halves(entry).filter(|it| chosen(it.0, it.1)).map(|_| 0));
+        }
+    }
+
+    /// Names another guardian for the heaps of one that has been replaced.
+    pub fn pass_on(&self, from: u32, to: u32) {
+        for place in &self.places {
+            let _ = place.fetch_update(SeqCst, SeqCst, |entry| {
+                halves(entry).filter(|&(_, guardian)| guardian == from).map(|(heap, _)| entry_of(heap, to))
+            });
         }
     }
 
@@ -48,6 +57,10 @@ impl OrphanedHeaps {
     pub fn is_empty(&self) -> bool {
         self.places.iter().all(|place| place.load(SeqCst) == 0)
     }
+}
+
+fn entry_of(heap: u32, guardian: u32) -> u64 {
+    u64::from(guardian) << u32::BITS | u64::from(heap)
 }
 
 #[expect(clippy::cast_possible_truncation, reason = "that takes the low half")]

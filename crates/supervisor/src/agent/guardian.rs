@@ -1,5 +1,9 @@
 //! Starting the job's [guardian](crate::guardian), and giving each program a socket to it.
+//!
+//! The agent keeps a copy of the guardian's end of each. So if a guardian dies that serves no child, no program notices: what it sends
+//! meanwhile waits for the successor.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -12,28 +16,48 @@ use farside_launch::forks::{self, Message, WITHOUT_GUARDIAN};
 use farside_launch::{EXIT_TRY_AGAIN, Link, Settings, SharedJobState};
 use farside_shelter::passing;
 use farside_wire::JobId;
+use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
+use crate::guardian::occupation::Occupation;
 use crate::os::detached::shield;
 use crate::os::family;
-use crate::os::processes::{handle_of, has_ended};
+use crate::os::processes::{await_any, handle_of, has_ended};
 
 /// The next program waits so long for the room of an orphaned heap. Most forked children soon call `exec`.
 const BRIEF_TIME: Duration = Duration::from_millis(500);
+/// A guardian that dies whenever it starts must not keep a fork waiting for ever.
+const MAX_SUCCESSORS: usize = 100;
 
 /// The agent's end. A guardian outlives its agent, and goes on serving the programs that it knows.
 pub struct Guardian {
     job_state: &'static SharedJobState,
-    /// The socket to the one that this agent has started, and its process id.
-    own: Option<(OwnedFd, u32)>,
+    own: Option<Started>,
+    /// The process ids of its predecessors. A program may have read one just before the change.
+    replaced: Vec<u32>,
+    /// Its ends of the programs' sockets, by the numbers of their heaps.
+    ends: BTreeMap<u32, OwnedFd>,
     /// The heaps that have outlasted their programs, and since when.
     orphaned_heaps: Vec<(JobId, Instant)>,
 }
 
+/// A guardian that this agent has started.
+struct Started {
+    socket: OwnedFd,
+    id: u32,
+    occupation: Occupation,
+}
+
+impl Started {
+    fn tell(&self, heap: u32, end: &OwnedFd) -> io::Result<()> {
+        Message::NewHeap(heap).send(&self.socket, Some(end.as_fd()))
+    }
+}
+
 impl Guardian {
     pub(crate) fn new(job_state: &'static SharedJobState) -> Self {
-        Self { job_state, own: None, orphaned_heaps: Vec::new() }
+        Self { job_state, own: None, replaced: Vec::new(), ends: BTreeMap::new(), orphaned_heaps: Vec::new() }
     }
 
     /// Returns the socket for the program that has this heap, and the guardian's process id. One is started if there is none.
@@ -44,14 +68,55 @@ impl Guardian {
         job_state_file: &OwnedFd,
     ) -> io::Result<(OwnedFd, u32)> {
         let (programs_end, guardians_end) = forks::pair()?;
-        let tell = |(socket, id): &(OwnedFd, u32)| {
-            Message::NewHeap(heap).send(socket, Some(guardians_end.as_fd())).map(|()| *id)
+        if self.own.as_ref().is_some_and(|own| own.tell(heap, &guardians_end).is_err()) {
+            self.replace(settings, job_state_file);
+            self.own.iter().try_for_each(|successor| successor.tell(heap, &guardians_end))?;
+        }
+        let own = match &mut self.own {
+            Some(own) => own,
+            none => {
+                let new = none.insert(start(settings, job_state_file)?);
+                new.tell(heap, &guardians_end)?;
+                new
+            }
         };
-        let id = match self.own.as_ref().map(tell) {
-            Some(Ok(id)) => id,
-            _ => tell(self.own.insert(start(settings, job_state_file)?))?,
-        };
-        Ok((programs_end, id))
+        self.ends.insert(heap, guardians_end);
+        Ok((programs_end, own.id))
+    }
+
+    /// Hears from the guardian, and replaces it if it has died. If children needed it, that ends the job.
+    pub fn look_after(&mut self, settings: &Settings, job_state_file: &OwnedFd) {
+        while let Some(own) = &self.own
+            && await_any(&mut [PollFd::new(&own.socket, PollFlags::IN)], Some(Duration::ZERO))
+        {
+            match Message::receive(&own.socket) {
+                Ok((Message::NewHeap(refused), _)) => _ = self.ends.remove(&refused),
+                _ => self.replace(settings, job_state_file),
+            }
+        }
+        let job_state = self.job_state;
+        self.ends.retain(|&heap, _| {
+            job_state.slots.iter().any(|slot| slot.heap.load(SeqCst) == heap) || job_state.orphaned_heaps.has(heap)
+        });
+        self.end_job_if_killed();
+    }
+
+    /// Without a successor, the programs find their sockets closed.
+    fn replace(&mut self, settings: &Settings, job_state_file: &OwnedFd) {
+        let (Some(dead), ends) = (self.own.take(), std::mem::take(&mut self.ends)) else { return };
+        // A message may also have failed for want of descriptors. One that lives goes on with the programs that it knows.
+        let has_hung_up = await_any(&mut [PollFd::new(&dead.socket, PollFlags::RDHUP)], Some(Duration::ZERO));
+        if !has_hung_up || dead.occupation.was_occupied() || self.replaced.len() >= MAX_SUCCESSORS {
+            return;
+        }
+        let Ok(successor) = start(settings, job_state_file) else { return };
+        if ends.iter().try_for_each(|(&heap, end)| successor.tell(heap, end)).is_ok() {
+            for slot in &self.job_state.slots {
+                let _ = slot.guardian.compare_exchange(dead.id, successor.id, SeqCst, SeqCst);
+            }
+            self.replaced.push(dead.id);
+            (self.own, self.ends) = (Some(successor), ends);
+        }
     }
 
     /// Takes a heap whose program has ended. It comes out of [`Self::free_heaps`] once no forked child needs it.
@@ -73,10 +138,20 @@ impl Guardian {
     }
 
     /// Ends the job if any guardian has gone that children need. One that alone can free an orphaned heap is continued, in case it has been stopped.
-    pub fn end_job_if_killed(&self) {
+    fn end_job_if_killed(&self) {
         let SharedJobState { orphaned_heaps, ending, .. } = self.job_state;
+        if let Some(own) = &self.own {
+            for &old in &self.replaced {
+                orphaned_heaps.pass_on(old, own.id);
+            }
+        }
+        // If this agent's own has just died, the next look finds out whether it can be replaced.
+        let is_own =
+            |guardian| self.own.as_ref().is_some_and(|own| own.id == guardian || self.replaced.contains(&guardian));
         let has_gone = |guardian| {
-            handle_of(guardian).map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)))
+            !is_own(guardian)
+                && handle_of(guardian)
+                    .map_or_else(|error| error == Errno::SRCH, |it| has_ended(&it, Some(Duration::ZERO)))
         };
         orphaned_heaps.remove(|heap, guardian| {
             if !self.job_state.has_living_owner(heap) {
@@ -95,11 +170,12 @@ impl Guardian {
 impl Drop for Guardian {
     fn drop(&mut self) {
         let gatekeeper = Some(std::os::unix::process::parent_id()).filter(|&id| family::runs_farside(id));
-        family::signal(&Vec::from_iter(self.own.iter().map(|it| it.1).chain(gatekeeper)), Signal::CONT);
+        family::signal(&Vec::from_iter(self.own.iter().map(|it| it.id).chain(gatekeeper)), Signal::CONT);
     }
 }
 
-fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<(OwnedFd, u32)> {
+fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<Started> {
+    let occupation = Occupation::new()?;
     let ((link, its_link), (ours, theirs)) = (UnixStream::pair()?, forks::pair()?);
     let (link, mut command) = (Link::new(link), crate::os::tools::ourselves());
     command.arg("guardian").stdin(OwnedFd::from(its_link)).process_group(0);
@@ -112,7 +188,10 @@ fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<(OwnedFd, 
     let id = guardian.id();
     let _ = std::thread::Builder::new().spawn(move || guardian.wait());
     link.send(settings)?;
-    [job_state_file, &theirs].into_iter().try_for_each(|file| passing::send(&link, file)).map(|()| (ours, id))
+    for file in [job_state_file.as_fd(), theirs.as_fd(), occupation.as_fd()] {
+        passing::send(&link, file)?;
+    }
+    Ok(Started { socket: ours, id, occupation })
 }
 
 /// The guardian's whole life. Its standard input is a socket to the agent.
@@ -120,6 +199,8 @@ pub fn serve() -> Result<()> {
     let link = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
     let settings = link.receive().context("a guardian is started only by `farside run`")?;
     let receive = || passing::receive(&link)?.ok_or(io::Error::from(Errno::MFILE));
-    let (job_state, agent) = (SharedJobState::map(receive()?)?, receive()?);
-    Ok(crate::guardian::serve(settings, job_state, agent.as_fd())?)
+    let (job_state, agent, occupation) = (SharedJobState::map(receive()?)?, receive()?, Occupation::from(receive()?));
+    // Only a few numbers are left free for the files that pass through.
+    drop(link);
+    Ok(crate::guardian::serve(settings, job_state, agent.as_fd(), occupation)?)
 }

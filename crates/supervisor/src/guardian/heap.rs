@@ -174,6 +174,10 @@ impl Heap {
         !self.forks.is_empty()
     }
 
+    pub fn is_idle(&self) -> bool {
+        !self.has_snapshots() && self.unsent.is_empty() && self.owner.is_none()
+    }
+
     /// Nobody will read this fork's snapshot any more.
     pub fn release(&mut self, fork: u64) {
         self.forks.remove(&fork);

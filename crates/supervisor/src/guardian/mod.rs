@@ -13,6 +13,7 @@ mod copies;
 mod descendants;
 mod heap;
 mod memory;
+pub(crate) mod occupation;
 mod owner;
 mod parents;
 mod readers;
@@ -45,6 +46,7 @@ use self::alarm::Alarm;
 use self::copies::Place;
 use self::heap::Heap;
 use self::memory::{Ending, Memory};
+use self::occupation::Occupation;
 use self::readers::{Effort, Readers};
 use self::reads::{Read, Sync};
 use self::snapshot::Snapshot;
@@ -64,6 +66,7 @@ struct Guardian {
     poller: Poller,
     readers: Readers<Outcome>,
     has_agent: bool,
+    occupation: Occupation,
     device: Option<File>,
     /// Each descendant gives the second end to the gatekeeper, who thereby knows if the guardian has been killed.
     lifeline: (OwnedFd, OwnedFd),
@@ -196,7 +199,12 @@ fn keep_socket(socket: Option<OwnedFd>) -> Result<Kept, Ending> {
 }
 
 /// The guardian's whole life. The `agent` sends it a socket for each heap. It returns when all of those are done with.
-pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: BorrowedFd) -> io::Result<()> {
+pub fn serve(
+    settings: Settings,
+    job_state: &'static SharedJobState,
+    agent: BorrowedFd,
+    occupation: Occupation,
+) -> io::Result<()> {
     // Each descendant takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -207,6 +215,7 @@ pub fn serve(settings: Settings, job_state: &'static SharedJobState, agent: Borr
         poller: Poller::new()?,
         readers: Readers::new()?,
         has_agent: true,
+        occupation,
         device: File::options().read(true).write(true).open("/dev/userfaultfd").ok(),
         lifeline: forks::pair()?,
         alarm: Alarm::new()?,
@@ -303,7 +312,17 @@ impl Guardian {
         self.follow_ending();
         self.note_end_of_rescues();
         let is_unsettled = self.tend_heaps() || !unconnected.is_empty();
+        if self.is_idle() {
+            self.occupation.set(false);
+        }
         is_unsettled.then_some(TICK).or((!self.descendants.is_empty()).then_some(IDLE_TICK))
+    }
+
+    /// Whether a successor would need only the processes' sockets: no snapshot is kept, and no answer is owed.
+    fn is_idle(&self) -> bool {
+        self.lacking_room.is_empty()
+            && self.readers.are_idle()
+            && self.heaps.values().all(|(heap, _)| heap.borrow().is_idle())
     }
 
     fn note_end_of_rescues(&self) {

@@ -26,13 +26,15 @@ impl Guardian {
         loop {
             match Message::receive(agent) {
                 Ok((Message::NewHeap(number), socket)) => {
-                    // Otherwise the process finds its socket closed, if it ever forks.
                     if let Ok(socket) = keep_socket(socket)
                         && self.poller.add(&socket, Source::Parent(number).key(), EventFlags::IN).is_ok()
                     {
                         let (id, secret) = (self.settings.job.heap(number), self.settings.secret.clone());
                         let heap = Heap::new(number, Copies::new(id, secret, &self.job_state.enquiry), socket);
                         self.heaps.insert(number, (Rc::new(RefCell::new(heap)), None));
+                    } else {
+                        // The agent closes its copy too. So the process finds its socket closed, if it ever forks.
+                        let _ = Message::NewHeap(number).send(agent, None);
                     }
                 }
                 Ok(_) => {}
@@ -44,6 +46,7 @@ impl Guardian {
 
     /// Hears all that a heap's process has sent so far.
     pub(crate) fn hear_parent(&mut self, number: u32) -> Result<(), Ending> {
+        self.occupation.set(true);
         while let Some((heap, unborn)) = self.heaps.get_mut(&number) {
             let heap = Rc::clone(heap);
             let report = heap.borrow().socket.as_ref().map(|it| it.with(|it| Report::receive(it, &mut self.buffer)));

@@ -55,6 +55,10 @@ impl<T: Send + 'static> Readers<T> {
         thread.send(Box::new(work)).expect("a reader never ends");
     }
 
+    pub fn are_idle(&self) -> bool {
+        self.threads.iter().all(|(_, load)| *load == 0)
+    }
+
     /// The results that have come.
     pub fn finished(&mut self) -> Vec<T> {
         let _ = rustix::io::read(&*self.bell, &mut [0; 8]);

@@ -179,6 +179,30 @@ fn a_job_whose_guardian_is_killed_ends_with_its_children() {
     }
 }
 
+#[test]
+fn a_guardian_that_is_killed_while_it_serves_no_child_is_replaced() {
+    let (cluster, mark) = (Cluster::start(3, "384MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("workers/fork_at_each_line.c", &[]).stock);
+    let mut family = Family { job: job.env("MARK", mark.path()).start(), mark };
+    assert_eq!(family.line(0), RIGHT);
+    for _ in 0..3 {
+        // It may not yet have seen the last child go.
+        let guardian = family.process("guardian");
+        wait_until("the guardian to be idle", || is_idle(guardian));
+        signal(guardian, Signal::KILL);
+        assert_eq!(family.ask("fork"), RIGHT, "{}", family.job.stderr());
+    }
+    family.finish().success();
+}
+
+/// Whether all its event counters are at zero, and so the one that it raises while it is occupied.
+fn is_idle(guardian: u32) -> bool {
+    let files = std::fs::read_dir(format!("/proc/{guardian}/fdinfo")).unwrap();
+    let texts = Vec::from_iter(files.filter_map(|file| std::fs::read_to_string(file.ok()?.path()).ok()));
+    let mut counts = texts.iter().flat_map(|text| text.lines()).filter_map(|it| it.strip_prefix("eventfd-count:"));
+    counts.all(|count| count.trim() == "0")
+}
+
 /// One may end because another has.
 fn kill_those_that_are_left(processes: &[u32]) {
     let ids = processes.iter().filter_map(|process| rustix::process::Pid::from_raw(process.cast_signed()));

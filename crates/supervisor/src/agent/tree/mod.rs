@@ -317,7 +317,7 @@ impl Tree {
         self.proxy.iter_mut().for_each(|proxy| proxy.tidy(self.audience.members()));
         self.answer_callers();
         self.follow_first_without_slot();
-        self.guardian.end_job_if_killed();
+        self.guardian.look_after(&self.settings, &self.job_state_file);
         self.free_heaps();
         // A step may need the room of the one before.
         if !self.freer.is_busy() && !self.guardian.is_busy() {
