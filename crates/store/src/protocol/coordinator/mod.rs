@@ -5,6 +5,7 @@ mod adoption;
 mod backlog;
 mod catching_up;
 mod detours;
+mod draft;
 mod events;
 mod forfeiting;
 mod heat;
@@ -313,7 +314,10 @@ impl Coordinator {
                 None
             }
             Outcome::Books(ref books) => {
-                self.rearranging.survey.iter_mut().for_each(|survey| survey.handle_books(peer, books));
+                let is_for_a_draft = peers[peer].handle_books(books);
+                if !is_for_a_draft && let Some(survey) = &mut self.rearranging.survey {
+                    survey.handle_books(peer, books);
+                }
                 None
             }
             Outcome::Reached(lender) => {
@@ -442,6 +446,7 @@ impl Coordinator {
         for reservation in std::mem::take(&mut self.reservations) {
             self.pursue(reservation);
         }
+        self.tell_drafts();
         if self.rearrange() || self.peers.has_timer_within(IDLE_TICK) { WATCHFUL_TICK } else { IDLE_TICK }
     }
 
@@ -600,6 +605,18 @@ impl Coordinator {
                     self.publish(slab);
                 }
                 self.grants.push((reservation.ticket, Ok((slabs, reservation.placement))));
+            }
+        }
+    }
+
+    fn tell_drafts(&mut self) {
+        if self.reservations.iter().any(|reservation| reservation.has_untold_pairs) {
+            self.tell_shares();
+            for reservation in &mut self.reservations {
+                reservation.has_untold_pairs = false;
+                if let Some(draft) = &mut reservation.draft {
+                    draft.ask(&mut self.peers);
+                }
             }
         }
     }

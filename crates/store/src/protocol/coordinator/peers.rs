@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use farside_wire::control::{Answer, Command, Outcome, Padding, Room, SESSIONS_PER_GENERATION};
+use farside_wire::control::{Answer, Books, Command, Outcome, Padding, Room, SESSIONS_PER_GENERATION};
 use farside_wire::{Epoch, LenderId, Member, SlabId, are_two_hosts, partners, unify_hosts};
 
 use super::detours::Detours;
@@ -87,6 +87,11 @@ pub(super) struct Lender {
     pub knows_releases: bool,
     /// The latest [`Command::Shares`]. `None` if that may have been lost.
     pub told_shares: Option<Vec<(LenderId, u64)>>,
+    /// How much of all jobs' data it shares with each other lender, as of its latest books.
+    shared: BTreeMap<LenderId, u64>,
+    surveyed_at: Option<Duration>,
+    /// For each [`Command::Survey`] that it has yet to answer, whether only that is wanted of it.
+    surveys: VecDeque<bool>,
     /// It is listed as draining, but takes copies for want of a lost lender. See [`super::shortfall`].
     is_recalled: bool,
     /// When it last took copies, or had fewer than before.
@@ -169,6 +174,9 @@ impl Lender {
             was_let_go: false,
             knows_releases: false,
             told_shares: Some(Vec::new()),
+            shared: BTreeMap::new(),
+            surveyed_at: None,
+            surveys: VecDeque::new(),
             emptied_at: now,
             health: Health::Up,
             account: None,
@@ -256,6 +264,18 @@ impl Lender {
     /// Whether it neither answers nor seems dead. It may have lost its lease for the same reason.
     pub fn is_silent(&self) -> bool {
         self.health == Health::Suspect && !self.member.draining && !self.seems_dead()
+    }
+
+    /// Whether it has yet to answer [`Peers::ask_for_shares`].
+    pub fn owes_shares(&self) -> bool {
+        self.surveys.contains(&true)
+    }
+
+    /// Takes in its books. True if they were asked for only by [`Peers::ask_for_shares`].
+    pub fn handle_books(&mut self, books: &Books) -> bool {
+        self.surveyed_at = Some(self.answered_at);
+        self.shared.clone_from(&books.shared);
+        self.surveys.pop_front() == Some(true)
     }
 
     pub fn has_copies(&self) -> bool {
@@ -546,7 +566,25 @@ impl Peers {
             }
             lender.awaited.push_back(liveness_probe);
         }
+        if command == Command::Survey {
+            lender.surveys.push_back(false);
+        }
         self.actions.push_back(Action::Send(peer, command));
+    }
+
+    /// Asks a lender how much it shares with each other, if it is up.
+    pub fn ask_for_shares(&mut self, peer: Peer) {
+        if self[peer].is_up() {
+            self.send(peer, Command::Survey);
+            *self[peer].surveys.back_mut().expect("it has just been sent") = true;
+        }
+    }
+
+    /// How much of all jobs' data two lenders share, as the one that has said so last knew.
+    pub fn shared_bytes(&self, [one, other]: [Peer; 2]) -> u64 {
+        let (teller, other) =
+            if self[one].surveyed_at >= self[other].surveyed_at { (one, other) } else { (other, one) };
+        self[teller].shared.get(&self[other].member.id).copied().unwrap_or(0)
     }
 
     /// Makes sure that an answer is being waited for.
@@ -741,6 +779,7 @@ impl Peers {
         (lender.was_let_go, lender.knows_releases, lender.told_shares, lender.is_catching_up) = Default::default();
         lender.was_found_slow = false;
         lender.awaited.clear();
+        lender.surveys.clear();
         lender.is_unverified = true;
         lender.strikes = lender.strikes.saturating_add(1);
         if loss == Loss::Gone || (is_displaced && !lender.is_listed && lender.copies == 0) {

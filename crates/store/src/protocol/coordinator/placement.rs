@@ -89,6 +89,17 @@ impl Placement {
         Some([one, other])
     }
 
+    /// Puts all that each pair was chosen for on the one that `renew` names for it.
+    pub(super) fn replace_pairs(&mut self, renew: impl Fn([Peer; 2]) -> [Peer; 2]) {
+        for pair in &mut self.band {
+            *pair = renew(*pair);
+        }
+        for (pair, bytes) in std::mem::take(&mut self.shared) {
+            let [one, other] = renew(pair);
+            *self.shared.entry([one.min(other), one.max(other)]).or_default() += bytes;
+        }
+    }
+
     pub(super) fn band(&self) -> &[[Peer; 2]] {
         &self.band
     }

@@ -116,6 +116,11 @@ impl Coordinator {
                 }
             }
         }
+        for (bytes, [one, other]) in self.reservations.iter().flat_map(|reservation| reservation.pairs()) {
+            for (peer, other) in [(one, other), (other, one)] {
+                *shares.entry(peer).or_default().entry(self.peers[other].member.id).or_default() += bytes;
+            }
+        }
         for peer in (0..).map(Peer).take(self.peers.iter().count()) {
             let shares = Vec::from_iter(shares.remove(&peer).into_iter().flatten().take(MAX_SHARERS));
             let lender = &mut self.peers[peer];

@@ -16,6 +16,7 @@ use arrayvec::ArrayVec;
 use farside_wire::control::Command;
 use farside_wire::{LenderId, SlabId};
 
+use super::draft::Draft;
 use super::layout::{Layout, Rule, Spot};
 use super::peers::{Lender, Peers};
 use super::placement::{Placement, is_crowded};
@@ -48,6 +49,12 @@ pub(super) struct Reservation {
     pub ticket: u64,
     pub placement: Placement,
     pub parts: Vec<Part>,
+    /// Until it asks for its parts. It has one at most, before its first try.
+    pub draft: Option<Draft>,
+    /// Whether it has had one. `None` before it is first drawn.
+    is_weighty: Option<bool>,
+    /// It is weighty, and its [pairs](Self::pairs) may have changed since the lenders were told of the job's shares.
+    pub has_untold_pairs: bool,
     /// The lenders that have refused something in this try.
     refusals: BTreeSet<Peer>,
     /// How often each lender has refused what its books had room for.
@@ -83,6 +90,9 @@ impl Reservation {
             ticket,
             parts: slabs.map(part).collect(),
             placement,
+            draft: None,
+            is_weighty: None,
+            has_untold_pairs: false,
             refusals: BTreeSet::new(),
             surprises: BTreeMap::new(),
             began: peers.now,
@@ -116,6 +126,13 @@ impl Reservation {
 
     pub fn sizes(&self) -> Vec<u64> {
         self.parts.iter().map(|part| part.bytes).collect()
+    }
+
+    /// The size and the lenders of each slab that it has asked for, or means to.
+    pub fn pairs(&self) -> impl Iterator<Item = (u64, [Peer; 2])> {
+        let asked = self.parts.iter().filter(|part| part.holders.is_full());
+        let asked = asked.map(|part| (part.bytes, [part.holders[0].0, part.holders[1].0]));
+        asked.chain(self.draft.iter().flat_map(|draft| draft.pairing.slabs.iter().copied()))
     }
 
     pub fn is_barred(&self, peer: Peer) -> bool {
@@ -153,6 +170,7 @@ impl Reservation {
         self.parts.iter_mut().zip(spots).for_each(|(part, &spot)| part.ask_at(spot, replaces, peers));
         (self.planned, self.is_waiting_for_room) = (Some(spots.iter().any(|spot| spot.standbys[0].is_some())), false);
         self.refusals.clear();
+        self.has_untold_pairs = self.is_weighty == Some(true);
     }
 
     pub fn standbys(&mut self, id: SlabId) -> Option<&mut Standbys> {
@@ -206,6 +224,7 @@ impl Reservation {
         self.awaits_recount = is_complete && self.most_heap_bytes.is_some();
         match progress {
             Some(Progress::NoRoom) => {
+                self.draft = None;
                 self.withdraw_from(|_| true, peers);
                 Progress::NoRoom
             }
@@ -236,6 +255,9 @@ impl Reservation {
         if parts.is_empty() {
             return None;
         }
+        if self.draft.as_ref().is_some_and(|draft| !draft.is_answered(peers)) {
+            return Some(Progress::Waiting);
+        }
         for part in parts.iter_mut().filter(|part| !part.holders.is_empty()) {
             self.refusals.extend(part.standbys.declined());
             part.withdraw(peers);
@@ -243,7 +265,24 @@ impl Reservation {
         let rule = if needs_standbys { Rule::Standbys } else { Rule::CopiesOnly(None) };
         let layout = Layout::from_hints(rule, |peer| self.refusals.contains(&peer), peers);
         let sizes: Vec<u64> = parts.iter().map(|part| part.bytes).collect();
-        let Some(spots) = layout.stripe(&sizes, &mut self.placement, rng) else { return Some(Progress::NoRoom) };
+        self.has_untold_pairs = self.is_weighty == Some(true);
+        if self.draft.as_mut().is_some_and(|draft| draft.revise(&layout, rng)) {
+            return Some(Progress::Waiting);
+        }
+        let drafted = self.draft.take().and_then(|draft| draft.finish(&layout));
+        let draw = || {
+            let mut placement = self.placement.clone();
+            Some((layout.stripe(&sizes, &mut placement, rng)?, placement))
+        };
+        let Some((spots, placement)) = drafted.or_else(draw) else { return Some(Progress::NoRoom) };
+        if self.is_weighty.is_none() {
+            self.draft = layout.pairing(&sizes, &spots, &self.placement, &placement).map(Draft::new);
+            (self.is_weighty, self.has_untold_pairs) = (Some(self.draft.is_some()), self.draft.is_some());
+            if self.draft.is_some() {
+                return Some(Progress::Waiting);
+            }
+        }
+        self.placement = placement;
         parts.into_iter().zip(spots).for_each(|(part, spot)| part.ask_at(spot, None, peers));
         None
     }

@@ -61,6 +61,7 @@ fn under_forty_jobs_at_most_a_tenth_of_all_pairs_share_data_also_after_repairs()
                 shared.len()
             );
             assert!(shared.len() <= 120 * 119 / 2 / 10);
+            assert!(percent < 80 || part <= 0.25, "that is over twice an even share of eight partners");
         }
     }
 }
@@ -112,4 +113,55 @@ fn a_large_object_moves_on_to_other_pairs_so_that_a_repair_has_many_sources() {
         let shared = cluster.shared_bytes();
         assert!(shared.values().all(|&bytes| bytes <= 2 << 30), "seed {seed}: {shared:?}");
     }
+}
+
+/// Forty jobs ask at the same moment for objects of `pair_units` on each of eight pairs, until the lenders are `percent` full.
+fn racing_fleet(seed: u64, percent: u64, pair_units: u64) -> Cluster {
+    let mut cluster = Cluster::fleet(seed, 120, 1, 40, 0);
+    let mut objects = 120 * LENDER_UNITS * percent / 200 / (8 * pair_units);
+    while objects > 0 {
+        for job in cluster.jobs.iter_mut().take(objects.try_into().unwrap()) {
+            job.coordinator.handle_reserve(0, &[pair_units / 4 * SLAB_UNIT_BYTES; 32], Placement::new(0));
+            job.is_reserving = true;
+            objects -= 1;
+        }
+        cluster.run_until("answered", |it| it.jobs.iter().all(|job| !job.is_reserving));
+    }
+    cluster
+}
+
+#[test]
+fn no_partner_has_to_send_much_of_a_loss_although_jobs_allocate_at_once() {
+    for (percent, pair_units) in [(85, 16), (94, 16)] {
+        let cluster = racing_fleet(1, percent, pair_units);
+        let shared = cluster.shared_bytes();
+        let most_from_one = |lost| shared.iter().filter(|it| it.0.contains(&lost)).map(|it| *it.1).max();
+        let slowest: u64 = cluster.living().filter_map(|(lost, _)| most_from_one(lost)).sum();
+        let part = slowest as f64 / (2 * shared.values().sum::<u64>()) as f64;
+        println!(
+            "{percent}% full in runs of {pair_units}: {} pairs, one source sends {part:.2} of a loss",
+            shared.len()
+        );
+        // Twice an even share of eight partners.
+        assert!(part <= 0.25 && shared.len() <= 120 * 119 / 2 / 10);
+    }
+}
+
+#[test]
+fn an_empty_lender_is_the_target_of_little_more_of_a_repair_than_others() {
+    let mut cluster = racing_fleet(1, 66, 32);
+    let (mut drawn_bytes, mut lost_bytes) = (0, 0);
+    for _ in 0..6 {
+        cluster.join(format!("new-{}", cluster.lenders.len()), LENDER_UNITS);
+        let used_bytes = |cluster: &Cluster| BTreeMap::from_iter(cluster.living().map(|it| (it.0, it.1.used_bytes())));
+        let (before, new) = (used_bytes(&cluster), cluster.lenders.len() - 1);
+        let members = Vec::from_iter(cluster.lenders.iter().map(|lender| &lender.member));
+        let mut beside = farside_wire::partners(&members).into_iter().filter(|pair| pair[0] == new).map(|pair| pair[1]);
+        let lost = beside.find(|lender| before.get(lender) > Some(&0)).unwrap();
+        cluster.lose(lost);
+        drawn_bytes += used_bytes(&cluster)[&new];
+        lost_bytes += before[&lost];
+    }
+    println!("it drew {drawn_bytes} of {lost_bytes}");
+    assert!(drawn_bytes <= lost_bytes / 4);
 }

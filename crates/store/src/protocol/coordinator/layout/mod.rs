@@ -14,12 +14,15 @@
 //! other slabs move off them. Only steps that fit as things really are get taken.
 
 mod hosts;
+mod pairing;
 mod shelf;
 mod stripes;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use farside_wire::control::Books;
+pub(super) use pairing::Pairing;
 use shelf::{MAX_EXPONENT, Shelf};
 
 use super::peers::Peers;
@@ -93,6 +96,8 @@ pub(super) struct Layout {
     shelves: Vec<Shelf>,
     /// See [`Self::with_prospect`].
     prospect: Option<Vec<Shelf>>,
+    /// How much of all jobs' data two partners share, if the job has heard of any. The lesser comes first.
+    shared: Arc<BTreeMap<[Peer; 2], u64>>,
     needs_standbys: bool,
     /// See [`Self::out_of_a_dead_end`].
     wishes_for_free_memory: bool,
@@ -170,8 +175,11 @@ impl Layout {
         };
         let shelves = lenders.iter().map(shelf).chain([Shelf::unknown()]).collect();
         let needs_standbys = rule == Rule::Standbys;
+        let pairs = lenders.iter().flat_map(|&one| peers[one].partners.range(one..).map(move |&other| [one, other]));
+        let shared = pairs.map(|pair| (pair, peers.shared_bytes(pair))).filter(|&(_, bytes)| bytes > 0);
         Self {
             shelves,
+            shared: Arc::new(shared.collect()),
             prospect: None,
             needs_standbys,
             wishes_for_free_memory: false,

@@ -12,6 +12,7 @@ use std::cmp::Reverse;
 
 use super::{Layout, Spot, signed};
 use crate::protocol::coordinator::placement::{Placement, is_crowded};
+use crate::protocol::view::Peer;
 
 /// A pair gets about this much of one object. What a lender loses of it must all come from the other.
 const PAIR_BYTES: i64 = 2 << 30;
@@ -49,7 +50,13 @@ impl Layout {
     pub fn stripe(&self, sizes: &[u64], placement: &mut Placement, rng: &mut fastrand::Rng) -> Option<Vec<Spot>> {
         let (mut layout, mut advanced) = (self.weighed(1), placement.clone());
         let spots = sizes.iter().map(|&bytes| layout.add_to_stripe(signed(bytes), &mut advanced, rng));
-        let spots = spots.collect::<Option<_>>()?;
+        let mut spots: Vec<Spot> = spots.collect::<Option<_>>()?;
+        if let Some(mut pairing) = self.pairing(sizes, &spots, placement, &advanced)
+            && self.even_out(&mut pairing, rng)
+            && let Some(evener) = self.spots_on(&pairing.slabs)
+        {
+            (spots, advanced) = (evener, pairing.placement);
+        }
         *placement = advanced;
         Some(spots)
     }
@@ -64,6 +71,20 @@ impl Layout {
             placement.begin_band(band.into_iter().map(|pair| pair.map(|lender| self.shelves[lender].peer)).collect());
         }
         let copies = placement.take_pair(bytes.unsigned_abs())?.map(|peer| self.shelf_of(peer));
+        self.add_on(copies, bytes)
+    }
+
+    /// Spots for slabs of these sizes on these pairs. `None` if they do not fit.
+    pub fn spots_on(&self, slabs: &[(u64, [Peer; 2])]) -> Option<Vec<Spot>> {
+        let mut layout = self.weighed(1);
+        let add = |&(bytes, pair): &(u64, [Peer; 2])| {
+            let copies = pair.map(|peer| self.shelf_of(peer));
+            self.is_sound_pair(copies).then(|| layout.add_on(copies, signed(bytes)))?
+        };
+        slabs.iter().map(add).collect()
+    }
+
+    fn add_on(&mut self, copies: [usize; 2], bytes: i64) -> Option<Spot> {
         let spot = self.spot_by(copies, |standby, [against, partner]| {
             let shelf = &self.shelves[standby];
             // Its copy would join the partner's, and it should outlive the accident in which the other is lost.
@@ -80,7 +101,7 @@ impl Layout {
         Some(self.peers_of(spot))
     }
 
-    fn is_open(&self, lender: usize, bytes: i64) -> bool {
+    pub(super) fn is_open(&self, lender: usize, bytes: i64) -> bool {
         let shelf = &self.shelves[lender];
         let left_bytes = u64::try_from(shelf.room_bytes() - bytes);
         shelf.takes_copies

@@ -11,6 +11,10 @@ use crate::protocol::view::{MAX_COPIES, Peer};
 
 /// Few, so that each pull is soon done. A source keeps the last of them for a slab that writes are waiting for.
 const MAX_PULLS_PER_LENDER: usize = 2;
+/// A repair has one more from each source, so that its link stays full while another source shares one of its targets.
+const MAX_REPAIRS_PER_SOURCE: usize = MAX_PULLS_PER_LENDER + 1;
+/// A sixteenth, as [`Lender::emptiness`] counts.
+const AMPLE_EMPTINESS: u64 = 1 << 12;
 
 /// Which of a target's memory a new copy would take.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,7 +85,8 @@ impl Replicas {
         let Some(source) = source else { return Search::Busy };
         // Every write waits for a slow copy.
         let is_urgent = self.is_urgent || self.leaving.iter().any(|&peer| peers[peer].is_slow);
-        if peers[source].pulls_out + usize::from(!is_urgent) >= MAX_PULLS_PER_LENDER {
+        let max_pulls = if purpose == Purpose::Repair { MAX_REPAIRS_PER_SOURCE } else { MAX_PULLS_PER_LENDER };
+        if peers[source].pulls_out + usize::from(!is_urgent) >= max_pulls {
             return Search::Busy;
         }
         let others = if purpose == Purpose::Repair { kept } else { staying };
@@ -99,8 +104,9 @@ impl Replicas {
         let candidates = candidates.filter(|&(peer, ..)| self.may_move_to(peer, others, peers));
         let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
         let target = candidates.min_by_key(|&(peer, lender, memory)| {
-            // All the jobs on a hot lender move at once, and would make the emptiest one the next.
-            let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness() };
+            // All the jobs on a lost, draining or hot lender move at once, and know nothing of each other's pulls. If each took the
+            // emptiest, one link would carry it all. So emptiness counts only where room is short.
+            let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness().min(AMPLE_EMPTINESS) };
             let is_last_resort =
                 (memory == Memory::PromisedToOthers, lender.member.draining, leaves_one_rack(peer), lender.is_slow);
             let is_no_partner = (purpose != Purpose::Speed || self.wanted == 2)
