@@ -22,7 +22,7 @@ fn a_drain_to_an_absent_line_is_announced() {
     let (slab, offset) = cache.place(line).unwrap();
     let op = Op::Write { offset, from: ptr::from_ref(&bytes[..]) };
     // SAFETY: the bytes outlive the ticket, and go to that line.
-    let ticket = unsafe { cache.pager.drain(slab, &[line], op) }.unwrap();
+    let ticket = unsafe { cache.pager.drain(cache.lane(), slab, &[line], op) }.unwrap();
     assert_eq!(WRITES.load(Relaxed), 1);
     ticket.wait();
     assert_eq!(far.words()[0].load(Relaxed), u64::from_ne_bytes(bytes));

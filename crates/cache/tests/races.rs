@@ -88,7 +88,8 @@ fn buffered_store(word: &AtomicU64, value: u64) -> bool {
     let (address, bytes) = (word.as_ptr() as usize, value.to_ne_bytes());
     let (slab, offset) = CACHE.place(address).unwrap();
     // SAFETY: `bytes` outlives the request, which writes to that line only.
-    let ticket = unsafe { CACHE.pager.drain(slab, &[address], Op::Write { offset, from: &raw const bytes[..] }) };
+    let ticket =
+        unsafe { CACHE.pager.drain(CACHE.lane(), slab, &[address], Op::Write { offset, from: &raw const bytes[..] }) };
     ticket.map_or_else(|| word.store(value, Relaxed), |ticket| ticket.wait());
     ticket.is_some()
 }

@@ -34,7 +34,7 @@ fn drain(line: usize, value: u8) {
         _ => Op::Scatter { width, offsets: &raw const offsets[..], from, mask: None },
     };
     // SAFETY: the operation's memory outlives the request, which writes to that line only.
-    unsafe { CACHE.pager.drain(slab, &[line], op) }.expect("nothing maps the line").wait();
+    unsafe { CACHE.pager.drain(CACHE.lane(), slab, &[line], op) }.expect("nothing maps the line").wait();
 }
 
 /// Each read goes to a copy of the store's choice.
@@ -89,7 +89,7 @@ fn sparse_scatters_that_race_leave_the_same_bytes_in_both_copies() {
                 mask: None,
             };
             // SAFETY: the operation's memory outlives the request, which writes to that line only.
-            unsafe { CACHE.pager.drain(slab, &[line], op) }.expect("nothing maps the line").wait();
+            unsafe { CACHE.pager.drain(CACHE.lane(), slab, &[line], op) }.expect("nothing maps the line").wait();
         }
     });
 }
@@ -99,7 +99,8 @@ fn queue(address: usize) -> Ticket {
     static CELL: [u8; CELL_BYTES as usize] = [1; _];
     let (slab, offset) = CACHE.place(address).unwrap();
     // SAFETY: `CELL` lasts, and the request writes to that line only.
-    unsafe { CACHE.pager.drain(slab, &[address], Op::Write { offset, from: &raw const CELL[..] }) }.unwrap()
+    unsafe { CACHE.pager.drain(CACHE.lane(), slab, &[address], Op::Write { offset, from: &raw const CELL[..] }) }
+        .unwrap()
 }
 
 #[test]

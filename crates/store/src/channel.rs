@@ -16,7 +16,7 @@ use crate::in_flight::SendWindow;
 use crate::link::Link;
 use crate::packer::Packer;
 use crate::pool::{Kept, Lease};
-use crate::protocol::{Completion, Contact, Dispatcher, LinkId, Loss};
+use crate::protocol::{Completion, Contact, Dispatcher, HeldWrite, LinkId, Loss};
 use crate::request::{Gather, Request};
 use crate::socket::{self, Socket};
 use crate::transfer::{Elements, Transfer};
@@ -182,6 +182,16 @@ impl Channel {
         let mut due = self.links.iter().filter(|(_, link)| link.is_between_replies());
         // SAFETY: as the caller promises; and a read is on one link only.
         due.any(|(&id, _)| unsafe { self.requests.payload(id, 0).redirect(old, new) })
+    }
+
+    /// See [`Dispatcher::poll_held`].
+    pub(crate) fn poll_held(&mut self) -> Option<(u64, HeldWrite)> {
+        self.requests.poll_held()
+    }
+
+    /// See [`Dispatcher::held_payload`].
+    pub(crate) fn held_transfer(&mut self, token: u64, write: HeldWrite) -> Option<&mut Transfer> {
+        self.requests.held_payload(token, write)
     }
 
     /// Like `poll`, but returns only with a new completion, with nothing in flight, or after `timeout`.

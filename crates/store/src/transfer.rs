@@ -169,6 +169,24 @@ impl Transfer {
         is_meant
     }
 
+    /// The size of a write's offsets, data and mask.
+    pub fn body_bytes(&self) -> usize {
+        self.parts.iter().map(|part| part.len()).sum()
+    }
+
+    /// Copies those to `room`, and uses the copy from now on.
+    ///
+    /// # Safety
+    /// As for [`Self::new`], for [`Self::body_bytes`] at `room`.
+    pub unsafe fn move_body(&mut self, mut room: *mut u8) {
+        for part in &mut self.parts {
+            // SAFETY: both are valid, as the callers have promised, and the room is nobody else's.
+            unsafe { room.copy_from_nonoverlapping(part.cast(), part.len()) };
+            *part = slice_from_raw_parts(room, part.len());
+            room = room.wrapping_add(part.len());
+        }
+    }
+
     /// Where these bytes of the reply's data go, in pieces that are not empty.
     pub fn room(&self, bytes: Range<usize>) -> impl Iterator<Item = *mut [u8]> {
         let bundled = self.bundle.as_ref().map_or(&[][..], |bundle| &bundle.elements);

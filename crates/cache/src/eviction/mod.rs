@@ -7,6 +7,7 @@
 
 pub mod failures;
 mod parking;
+mod repairs;
 pub mod returned;
 pub mod room;
 
@@ -30,6 +31,7 @@ use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
 use crate::config::Config;
 use crate::eviction::failures::{ARE_OWN_WRITES_OPTIONAL, Failures};
 use crate::eviction::parking::Parked;
+use crate::eviction::repairs::Repairs;
 use crate::eviction::returned::Returned;
 use crate::lines::{LineGuard, Lines, Record};
 use crate::protocol::{Backing, Event, State};
@@ -45,11 +47,23 @@ const PREFETCH_WAIT_NS: u64 = 2_000_000;
 /// lets go of any, and each needs a page table too.
 const OVERDRAFT_BYTES: usize = 2 * libc::UIO_MAXIOV as usize * PAGE_BYTES + LINE_BYTES;
 
+/// Why dirty pages leave their line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Leaving {
+    /// Somebody needs them on the lenders, and waits for that however long it takes.
+    Needed,
+    /// Nobody does, so they [come back](repairs) if their slab loses a copy.
+    ForRoom,
+    /// Likewise, and they may be [parked](parking) first.
+    Parked,
+}
+
 /// Gets memory from the budget, by evicting lines if need be.
 pub(crate) struct Evictor {
     pub(crate) returned: Returned,
     pub(crate) failures: Failures,
     parked: Lock<Parked>,
+    repairs: Repairs,
     pub(crate) turnover: Turnover,
     pub(crate) evicted_bytes: AtomicUsize,
     /// Metadata that has been announced, and for which no room has been made yet.
@@ -71,6 +85,7 @@ impl Evictor {
             returned: Returned::default(),
             failures: Failures::default(),
             parked: Lock::default(),
+            repairs: Repairs::default(),
             turnover: Turnover::default(),
             evicted_bytes: AtomicUsize::new(0),
             expected_bytes: AtomicUsize::new(0),
@@ -215,7 +230,9 @@ impl Evictor {
         for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
             if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
                 let is_dirty = |line: &LineGuard| matches!(line.state(), State::Dirty | State::DirtyPages);
-                self.evict_pages(id, false, |line| is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL)));
+                self.evict_pages(id, Leaving::Needed, |line| {
+                    is_dirty(line).then(|| self.note_leaving(line, PageSet::ALL))
+                });
             }
         }
     }
@@ -286,13 +303,26 @@ impl Evictor {
             line.drop_spare();
             return true;
         }
+        let is_dirty = || !line.pages().dirty.within(&leaving_pages(&line, victim.part)).is_empty();
+        let must_wait = self.stays_for_repair(&line) && is_dirty();
+        if must_wait && self.pass_over(&mut line) {
+            return true;
+        }
         drop(line);
         let choose = |line: &mut LineGuard| {
             is_unchanged(line).then(|| self.note_leaving(line, leaving_pages(line, victim.part)))
         };
         // The hottest pages are known to be in use, and leave only because something must.
         let may_park = may_park && matches!(victim.part, Part::Runs(heat) if !heat.is_highest());
-        if self.evict_pages(victim.line, may_park, choose) {
+        let leaving = match (must_wait, may_park) {
+            (true, _) => Leaving::Needed,
+            (false, true) => Leaving::Parked,
+            (false, false) => Leaving::ForRoom,
+        };
+        if self.evict_pages(victim.line, leaving, choose) {
+            if !must_wait {
+                self.repairs.note_eviction(victim.bytes);
+            }
             return true;
         }
         let mut line = self.lines.line(victim.line);
@@ -307,14 +337,21 @@ impl Evictor {
     /// Takes a line one step towards using no memory, if `agreed` once it is locked. A dirty line's write-back goes on
     /// this thread's lane.
     pub(crate) fn evict(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
-        self.evict_pages(id, false, |line| agreed(line).then_some(PageSet::ALL))
+        self.evict_pages(id, Leaving::Needed, |line| agreed(line).then_some(PageSet::ALL))
     }
 
-    /// The same for the runs of a split line that the caller chooses.
+    /// Like [`Self::evict`], for a caller that can do without. A line that [stays for a repair](Self::stays_for_repair) does not leave,
+    /// and one that has left may come back.
+    pub(crate) fn evict_unless_in_repair(&'static self, id: LineId, agreed: impl FnOnce(&LineGuard) -> bool) -> bool {
+        let may_leave = |line: &LineGuard| agreed(line) && !self.stays_for_repair(line);
+        self.evict_pages(id, Leaving::ForRoom, |line| may_leave(line).then_some(PageSet::ALL))
+    }
+
+    /// Like [`Self::evict`], for the runs of a split line that the caller chooses.
     fn evict_pages(
         &'static self,
         id: LineId,
-        may_park: bool,
+        leaving: Leaving,
         choose: impl FnOnce(&mut LineGuard) -> Option<PageSet>,
     ) -> bool {
         let mut lane = self.lanes.own().lock();
@@ -329,8 +366,8 @@ impl Evictor {
             line.was_evicted_in_use = line.holds > 0;
         }
         if line.machine().is_writing && !was_writing {
-            if !(may_park && self.park(&mut line)) {
-                self.write_back(&mut lane, line);
+            if !(leaving == Leaving::Parked && self.park(&mut line)) {
+                self.write_back(&mut lane, line, leaving);
             }
         } else if line.state() == State::Staged && line.machine().backing != Backing::Stored {
             // A frame of zeros is not worth keeping.
@@ -340,7 +377,8 @@ impl Evictor {
     }
 
     /// Sends the pages that have moved into a line's frame.
-    fn write_back(&'static self, lane: &mut LaneGuard, mut line: LineGuard) {
+    fn write_back(&'static self, lane: &mut LaneGuard, mut line: LineGuard, leaving: Leaving) {
+        let is_withdrawable = leaving != Leaving::Needed && line.may_move_back();
         line.moved_at.await_remote_copies();
         let (id, place, sent_ns) = (line.id, line.place(), sys::now_ns());
         let start = line.frame.as_ref().expect("dirty bytes move into a frame").start();
@@ -351,6 +389,7 @@ impl Evictor {
             let op = Op::Write { offset: place.offset + narrow(range.start - start), from };
             let purpose =
                 Purpose::write_back(range.len(), move |result| self.written(id, sent_ns, is_optional, result));
+            let purpose = purpose.withdrawable(is_withdrawable);
             line.writes += 1;
             // SAFETY: a line that is being written back keeps its frame, unmapped, until every part is done.
             line.ticket = unsafe { lane.submit(place.slab, Class::WriteBack, op, purpose) };
@@ -363,14 +402,18 @@ impl Evictor {
     fn written(&self, id: LineId, sent_ns: u64, is_optional: bool, result: Result<(), Unreachable>) {
         let mut line = self.lines.line(id);
         line.writes -= 1;
-        if let Err(error) = result {
+        if let Err(error) = result
+            && line.failure.as_ref().is_none_or(|earlier| earlier.is_withdrawn)
+        {
             line.failure = Some(Box::new(error));
         }
         if line.writes > 0 {
             return;
         }
         let Some(error) = line.failure.take() else { return line.must(Event::Written) };
-        if !self.failures.report(&*error, sent_ns) && !is_optional {
+        if error.is_withdrawn {
+            self.repairs.note_withdrawal();
+        } else if !self.failures.report(&*error, sent_ns) && !is_optional {
             self.config.end_job(&error);
         }
         line.must(Event::WriteFailed);

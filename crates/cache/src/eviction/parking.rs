@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use farside_governor::paging::ages::Heat;
 
-use super::Evictor;
+use super::{Evictor, Leaving};
 use crate::address::{LineId, PageSet};
 use crate::lines::LineGuard;
 use crate::sys;
@@ -67,7 +67,7 @@ impl Evictor {
         if line.parked_at.is_some() {
             let bytes = line.pages().writing.bytes();
             self.unlist(&mut line, bytes, true);
-            self.write_back(&mut lane, line);
+            self.write_back(&mut lane, line, Leaving::ForRoom);
         }
     }
 

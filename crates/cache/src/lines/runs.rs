@@ -28,7 +28,7 @@ impl LineGuard<'_> {
         is_safe && !self.is_hinted && self.waiters == 0 && self.may_move_back()
     }
 
-    fn may_move_back(&self) -> bool {
+    pub fn may_move_back(&self) -> bool {
         self.is_plain() && !self.lines.expects_references()
     }
 

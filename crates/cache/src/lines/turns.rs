@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use farside_store::lanes::Lane;
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::footprint::Footprint;
@@ -45,8 +46,22 @@ impl Turn {
         ptr::eq(self.lane, other.lane) && self.serial == other.serial
     }
 
+    fn key(&self) -> (*const Lane, u64) {
+        (self.lane, self.serial)
+    }
+
     fn conflicts_with(&self, other: &Self) -> bool {
         !ptr::eq(self.lane, other.lane) && self.span.start < other.span.end && other.span.start < self.span.end
+    }
+}
+
+/// The drains that one is known to share no byte with. While a slab awaits its repair they can be thousands.
+#[derive(Default)]
+pub(crate) struct Apart(FxHashSet<(*const Lane, u64)>);
+
+impl Apart {
+    pub fn add(&mut self, turn: &Turn) {
+        self.0.insert(turn.key());
     }
 }
 
@@ -60,9 +75,9 @@ impl Turns {
     }
 
     /// A drain that may have to complete before this one is sent, other than those that are known to be `apart` from it.
-    pub fn ahead_of(&self, turn: &Turn, apart: &[Turn]) -> Option<Turn> {
+    pub fn ahead_of(&self, turn: &Turn, apart: &Apart) -> Option<Turn> {
         let mut ahead = self.0.iter().take_while(|other| !other.is(turn));
-        ahead.find(|other| other.conflicts_with(turn) && !apart.iter().any(|known| known.is(other))).cloned()
+        ahead.find(|other| other.conflicts_with(turn) && !apart.0.contains(&other.key())).cloned()
     }
 
     pub fn leave(&mut self, turn: &Turn) {

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use farside_critical::SpinWait;
-use farside_store::lanes::{Purpose, Ticket};
+use farside_store::lanes::{Lane, Purpose, Ticket};
 use farside_store::{Class, Op, Slab};
 use smallvec::SmallVec;
 
 use crate::address::{LineId, narrow};
 use crate::lines::Lines;
 use crate::lines::footprint::Footprint;
-use crate::lines::turns::Turn;
+use crate::lines::turns::{Apart, Turn};
 use crate::pager::Pager;
 use crate::protocol::{Backing, Event, Intent, State};
 use crate::sys::SignalMask;
@@ -25,14 +25,14 @@ thread_local! {
 }
 
 impl Pager {
-    /// Queues on this thread's lane a write to `lines`, which are all in `slab`, and keeps them from being mapped until it has completed.
+    /// Queues on a `lane`, as a rule this thread's, a write to `lines`, which are all in `slab`, and keeps them from being mapped until it has completed.
     /// Returns `None`, and writes nothing, if one of them is mapped, unsettled, or about to be: the caller then uses
     /// ordinary stores. It first waits for other lanes' drains that may write the same bytes: see `lines::turns`.
     ///
     /// # Safety
     /// As for [`Lane::read`](crate::Lane::read); and the operation writes only to those lines.
-    pub unsafe fn drain(&self, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
-        let (lane, records) = (self.lanes.own(), self.lines);
+    pub unsafe fn drain(&self, lane: &'static Lane, slab: Slab, lines: &[usize], op: Op) -> Option<Ticket> {
+        let records = self.lines;
         let mut ids: SmallVec<[_; 1]> = lines.iter().map(|&address| LineId::of(address)).collect::<Option<_>>()?;
         ids.sort_unstable_by_key(|id| id.index());
         // SAFETY: the caller's.
@@ -41,7 +41,7 @@ impl Pager {
         'again: loop {
             // Other threads wait for a drain that has joined a queue, so no signal handler may come between.
             let signals = SignalMask::block();
-            let mut apart = Vec::new();
+            let mut apart = Apart::default();
             ids.iter().for_each(|&id| self.wait_for_turn(id, &turn, &mut apart));
             let mut guard = lane.lock();
             for (begun, &id) in ids.iter().enumerate() {
@@ -76,7 +76,7 @@ impl Pager {
     }
 
     /// Joins the line's queue of drains, and moves along those that must complete first. It adds to the drains that are `apart` from it.
-    fn wait_for_turn(&self, id: LineId, turn: &Turn, apart: &mut Vec<Turn>) {
+    fn wait_for_turn(&self, id: LineId, turn: &Turn, apart: &mut Apart) {
         let Some(mut line) = self.lines.line_if_ever_committed(id) else { return };
         line.turns.join(turn);
         let mut ahead = line.turns.ahead_of(turn, apart);
@@ -85,11 +85,11 @@ impl Pager {
         while let Some(other) = ahead {
             WARINESS.set(WARY_SCATTERS);
             if awaited.as_ref().is_none_or(|awaited| !awaited.is(&other)) && turn.is_apart_from(&other) {
-                apart.push(other);
+                apart.add(&other);
             } else {
                 if stall.is_none() {
                     stall = Some(self.counters.stall());
-                    self.lanes.own().tend();
+                    turn.lane.tend();
                 } else {
                     wait.pause();
                 }

@@ -73,7 +73,7 @@ impl Pager {
         let fetches = is_stored && !matches!(line.state(), State::Fetching | State::WritingLine);
         drop(line);
         let stall = self.counters.stall();
-        self.evictor.timing_regret(id, 0, || self.map_whole(id, intent, Cause::Hint));
+        self.evictor.timing_regret(id, 0, || self.try_map_whole(id, intent, Cause::Hint));
         drop(stall);
         self.evictor.clean_ahead();
         fetches
@@ -138,7 +138,7 @@ impl Pager {
                 }
             }
         }
-        self.evictor.evict(id, |line| line.state() == state && is_idle(line));
+        self.evictor.evict_unless_in_repair(id, |line| line.state() == state && is_idle(line));
     }
 
     /// Makes an object pinned: its lines are evicted last, are not cleaned ahead of need, and fault in whole. When

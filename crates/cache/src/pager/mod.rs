@@ -87,6 +87,21 @@ impl Pager {
     /// Maps a line whole, however long that takes. Returns false if it is not committed, or if it has to stay split
     /// because a device holds a dirty page, or if the job is [cramped](Evictor::is_cramped).
     pub(crate) fn map_whole(&self, id: LineId, intent: Intent, cause: Cause) -> bool {
+        self.map_whole_unless(id, intent, cause, |_| false)
+    }
+
+    /// Like [`Self::map_whole`], for a caller that can do with pages. It also returns false rather than wait for a repair.
+    pub(crate) fn try_map_whole(&self, id: LineId, intent: Intent, cause: Cause) -> bool {
+        self.map_whole_unless(id, intent, cause, |line| self.evictor.stays_for_repair(line))
+    }
+
+    fn map_whole_unless(
+        &self,
+        id: LineId,
+        intent: Intent,
+        cause: Cause,
+        gives_up: impl Fn(&LineGuard) -> bool,
+    ) -> bool {
         let (mut waiter, mut wait) = (None, SpinWait::default());
         loop {
             let Some(mut line) = self.lines.line_at(id.start()) else { return false };
@@ -98,6 +113,10 @@ impl Pager {
             if line.try_map(intent) {
                 return true;
             }
+            if gives_up(&line) {
+                return false;
+            }
+            let must_wait = self.evictor.stays_for_repair(&line);
             waiter.get_or_insert_with(|| Waiter::new(self.lines, &mut line, true));
             line.end_prefetch(Counter::PrefetchLate);
             let (machine, ticket) = (line.machine(), line.ticket);
@@ -116,7 +135,11 @@ impl Pager {
                 }
                 State::CleanPages | State::DirtyPages => {
                     let is_split = |line: &LineGuard| matches!(line.state(), State::CleanPages | State::DirtyPages);
-                    if !self.evictor.evict(id, is_split) {
+                    let has_left = match must_wait {
+                        true => self.evictor.evict(id, is_split),
+                        false => self.evictor.evict_unless_in_repair(id, is_split),
+                    };
+                    if !has_left {
                         if self.lines.line(id).is_stuck {
                             return false;
                         }
@@ -145,7 +168,7 @@ impl Pager {
         let (is_pinned, state) = (line.is_pinned(), line.state());
         drop(line);
         if state != State::Absent {
-            self.evictor.evict(id, |line| line.state() == state && line.waiters == 0);
+            self.evictor.evict_unless_in_repair(id, |line| line.state() == state && line.waiters == 0);
         }
         if state == State::DirtyPages {
             return Prefetch::Needless;
@@ -200,7 +223,8 @@ impl Pager {
         }
     }
 
-    /// Blocks until the line was not `Unsettled` for a moment, unless it has to stay so because the kernel is using a page.
+    /// Blocks until the line was not `Unsettled` for a moment, unless it has to stay so because the kernel is using a page, or
+    /// its dirty pages would wait for a repair.
     pub fn settle(&self, address: usize) {
         let (mut stall, mut wait, mut awaited_epoch) = (None, SpinWait::default(), None);
         while let Some(line) = self.lines.line_at(address) {
@@ -219,8 +243,9 @@ impl Pager {
                     return;
                 }
                 State::DirtyPages if awaited_epoch.is_none() => {
-                    if !self.evictor.evict(id, |line| line.state() == State::DirtyPages) {
-                        if self.lines.line(id).is_stuck {
+                    if !self.evictor.evict_unless_in_repair(id, |line| line.state() == State::DirtyPages) {
+                        let stays = |line: LineGuard| line.is_stuck || self.evictor.stays_for_repair(&line);
+                        if stays(self.lines.line(id)) {
                             return;
                         }
                         self.lanes.help_writes(&mut wait);

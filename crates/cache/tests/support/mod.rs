@@ -13,6 +13,8 @@ use farside_store::{JobId, Member, Secret};
 const LENDERS: usize = 3;
 const LENDER_BYTES: u64 = 1 << 30;
 const CHILD_ARGUMENTS: [&str; 4] = ["--exact", "support::lenders", "--ignored", "--nocapture"];
+/// In the child's environment.
+const IN_THE_CLEAR: &str = "LENDERS_IN_THE_CLEAR";
 
 pub fn secret() -> Secret {
     Secret::from_bytes(b"the cache's tests")
@@ -23,7 +25,8 @@ pub fn secret() -> Secret {
 #[ignore = "started by the other tests"]
 fn lenders() {
     if std::env::args().skip(1).eq(CHILD_ARGUMENTS) {
-        let config = farside_lender::Config { tls: true, ..farside_lender::Config::new(LENDER_BYTES, secret()) };
+        let tls = std::env::var_os(IN_THE_CLEAR).is_none();
+        let config = farside_lender::Config { tls, ..farside_lender::Config::new(LENDER_BYTES, secret()) };
         let start = |_| farside_lender::start(config.clone()).unwrap();
         let lenders: Vec<_> = (0..LENDERS).map(start).collect();
         let members: Vec<_> = lenders.iter().map(|lender| lender.member(&lender.id().to_string())).collect();
@@ -43,11 +46,21 @@ pub fn start_with(budget_bytes: usize, configure: impl FnOnce(&mut farside_store
 
 /// Starts the lenders.
 pub fn store(configure: impl FnOnce(&mut farside_store::Config)) -> Arc<Store> {
+    store_of(start_lenders(true), configure)
+}
+
+/// Only a test that has to tell connections apart does without TLS.
+pub fn start_lenders(has_tls: bool) -> Vec<Member> {
     let mut command = Command::new(std::env::current_exe().unwrap());
+    command.envs((!has_tls).then_some((IN_THE_CLEAR, "1")));
     let mut child = command.args(CHILD_ARGUMENTS).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     let members: Vec<Member> = lines.find_map(|line| serde_json::from_str(&line.unwrap()).ok()).unwrap();
     std::mem::forget((child, lines));
+    members
+}
+
+pub fn store_of(members: Vec<Member>, configure: impl FnOnce(&mut farside_store::Config)) -> Arc<Store> {
     let mut config = farside_store::Config::new(JobId(1), secret());
     configure(&mut config);
     let store = Store::new(config).unwrap();

@@ -10,6 +10,7 @@ pub mod by_slab;
 pub mod marks;
 pub mod memory;
 pub mod outbox;
+mod overflow;
 pub mod pipeline;
 pub mod transfer;
 

@@ -41,6 +41,8 @@ pub(crate) struct Element {
 
 pub(crate) struct Outbox {
     transfer: Transfer,
+    /// A send may begin while earlier ones wait for a repair.
+    overflows: bool,
     width: usize,
     /// From an element's bytes to their marks, if only marked bytes are stored.
     marks_distance: Option<usize>,
@@ -75,6 +77,7 @@ impl Outbox {
         let marks = data + capacity * width;
         Some(Self {
             transfer: Transfer::new(job.cache, counters),
+            overflows: false,
             width,
             marks_distance,
             by_slab: BySlab::default(),
@@ -87,6 +90,11 @@ impl Outbox {
             recent: Box::new([Line::NONE; RECENT_LINES]),
             _memory: memory,
         })
+    }
+
+    /// For a user that reads nothing back. Otherwise each send returns only when all earlier ones have reached their homes.
+    pub fn overflowing(self) -> Self {
+        Self { overflows: true, ..self }
     }
 
     /// Copies the elements, and sends them after all earlier ones. Of two with one address, the later wins. False if none
@@ -116,7 +124,7 @@ impl Outbox {
             // SAFETY: these positions were just filled.
             unsafe { self.send_to(slab, positions, lines) };
         }
-        self.transfer.cache.lane().flush();
+        self.transfer.lane().flush();
         true
     }
 
@@ -148,7 +156,11 @@ impl Outbox {
         if !any {
             return false;
         }
-        self.transfer.wait();
+        if self.overflows {
+            self.transfer.wait_for_memory();
+        } else {
+            self.transfer.wait();
+        }
         self.by_slab.assign(0);
         let position_of = self.by_slab.positions();
         for (element, &place @ [key, offset]) in elements.zip(places.iter()) {
@@ -171,6 +183,11 @@ impl Outbox {
     /// Returns once everything sent has reached its home.
     pub fn wait(&mut self) {
         self.transfer.wait();
+    }
+
+    /// Like [`Self::wait`], but leaves what waits for a repair.
+    pub fn wait_for_memory(&mut self) {
+        self.transfer.wait_for_memory();
     }
 
     /// Sends one slab's elements. Each line's home is looked up once for all of its elements, so that they stay in

@@ -1,5 +1,6 @@
 //! Bytes on their way between a buffer and their home.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -7,9 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use farside_abi::LINE_BYTES;
-use farside_cache::{Cache, Class, Gather, Home, Op, Slab, Ticket};
+use farside_cache::{Cache, Class, Gather, Home, Lane, Op, Slab, Ticket};
 
-use super::{copy, narrow, span, zero};
+use super::{copy, narrow, overflow, span, zero};
 use crate::counters::Counters;
 use crate::governing::footprint;
 
@@ -21,6 +22,8 @@ pub(crate) struct Transfer {
     pub cache: &'static Cache,
     counters: &'static Counters,
     tickets: Vec<Ticket>,
+    /// Drains that wait for a repair, and no longer use its memory. The oldest comes first.
+    held: VecDeque<Ticket>,
     /// It is set before the ticket is done.
     has_failed: Arc<AtomicBool>,
     needed: Option<Slab>,
@@ -75,7 +78,7 @@ fn by_line(range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 
 impl Transfer {
     pub fn new(cache: &'static Cache, counters: &'static Counters) -> Self {
-        Self { cache, counters, tickets: Vec::new(), has_failed: Arc::default(), needed: None }
+        Self { cache, counters, tickets: Vec::new(), held: VecDeque::new(), has_failed: Arc::default(), needed: None }
     }
 
     /// The loop is at an access to `address`. So until the next wait, a failed read from its slab ends the job.
@@ -140,7 +143,7 @@ impl Transfer {
         // SAFETY: the caller vouches for the memory of `op`.
         unsafe { footprint::note_request(slab, &op) };
         // SAFETY: the caller's.
-        let Some(ticket) = (unsafe { self.cache.pager.drain(slab, lines, op) }) else { return false };
+        let Some(ticket) = (unsafe { self.cache.pager.drain(self.lane(), slab, lines, op) }) else { return false };
         self.counters.wrote(bytes);
         self.tickets.push(ticket);
         true
@@ -212,13 +215,40 @@ impl Transfer {
         false
     }
 
+    /// The lane for its drains. That is this thread's, unless they have to follow held ones: those of another lane would be waited for.
+    pub fn lane(&self) -> &'static Lane {
+        self.held.back().and_then(|ticket| ticket.lane()).unwrap_or_else(|| self.cache.lane())
+    }
+
     /// How many reads and drains it has begun since it last waited.
     pub fn requests(&self) -> usize {
         self.tickets.len()
     }
 
     pub fn is_done(&self) -> bool {
-        self.tickets.iter().all(|ticket| ticket.is_done())
+        self.tickets.iter().chain(&self.held).all(|ticket| ticket.is_done())
+    }
+
+    /// Waits until its memory may be used again. Drains that wait for a repair are [moved](overflow), and may outlast this call.
+    pub fn wait_for_memory(&mut self) {
+        while self.held.pop_front_if(|ticket| ticket.is_done()).is_some() {}
+        if !self.tickets.iter().all(|ticket| ticket.is_done()) {
+            let (began, cache) = (Instant::now(), self.cache);
+            for &ticket in &self.tickets {
+                if !ticket.wait_unless(|| overflow::take_in(cache, ticket)) {
+                    self.held.push_back(ticket);
+                }
+            }
+            self.counters.stalled(began.elapsed());
+        }
+        self.tickets.clear();
+        self.needed = None;
+    }
+
+    /// Leaves the drains that have outlasted [`Self::wait_for_memory`] to `other`, whose waits then cover them.
+    pub fn leave_held_to(&mut self, other: &mut Self) {
+        while other.held.pop_front_if(|ticket| ticket.is_done()).is_some() {}
+        other.held.append(&mut self.held);
     }
 
     pub fn wait(&mut self) {
@@ -230,11 +260,12 @@ impl Transfer {
         let mut took = Duration::ZERO;
         if !self.is_done() {
             let began = Instant::now();
-            self.tickets.iter().for_each(|ticket| ticket.wait());
+            self.tickets.iter().chain(&self.held).for_each(|ticket| ticket.wait());
             took = began.elapsed();
             self.counters.stalled(took);
         }
         self.tickets.clear();
+        self.held.clear();
         self.needed = None;
         took
     }

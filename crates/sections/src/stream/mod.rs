@@ -70,6 +70,8 @@ pub(crate) struct Stream {
     reached_chunks: usize,
     /// Chunks that are done with, but whose buffers a request may still be using.
     leaving: VecDeque<Chunk>,
+    /// Those that have given up their buffers, and whose drains wait for a repair.
+    overflow: VecDeque<Chunk>,
     /// The one that was freed last comes last.
     free_buffers: Vec<usize>,
     buffer_bytes: usize,
@@ -114,6 +116,7 @@ impl Stream {
             chunks: VecDeque::new(),
             reached_chunks: 0,
             leaving: VecDeque::new(),
+            overflow: VecDeque::new(),
             free_buffers: (0..buffers).map(|buffer| memory.address() + buffer * buffer_bytes).collect(),
             buffer_bytes,
             frontier: 0,
@@ -302,9 +305,13 @@ impl Stream {
             return false;
         };
         while self.free_buffers.is_empty()
-            && let Some(chunk) = self.leaving.front_mut()
+            && let Some(mut chunk) = self.leaving.pop_front()
         {
-            chunk.transfer.wait();
+            chunk.transfer.wait_for_memory();
+            self.free_buffers.push(chunk.rows.buffer);
+            if !chunk.transfer.is_done() {
+                self.overflow.push_back(chunk);
+            }
             self.reclaim_buffers();
         }
         let Some(buffer) = self.free_buffers.pop() else { return false };
@@ -334,6 +341,7 @@ impl Stream {
         while let Some(chunk) = self.leaving.pop_front_if(|chunk| chunk.transfer.is_done()) {
             self.free_buffers.push(chunk.rows.buffer);
         }
+        while self.overflow.pop_front_if(|chunk| chunk.transfer.is_done()).is_some() {}
     }
 
     /// Points a view at a chunk, and returns the place of `address` in it. `None` if its bytes could not be fetched.
@@ -427,7 +435,7 @@ impl Buffer for Stream {
         }
         // What is fetched next may be what was just written. Unused reads can finish in their own time.
         if self.shape.writes() {
-            self.leaving.iter_mut().for_each(|chunk| chunk.transfer.wait());
+            self.leaving.iter_mut().chain(&mut self.overflow).for_each(|chunk| chunk.transfer.wait());
         }
         self.reclaim_buffers();
         (self.reached_chunks, self.unversioned) = (0, false);

@@ -105,6 +105,8 @@ pub(crate) struct CombiningBuffer {
     holders: FxHashMap<Slab, Holders>,
     filling: Group,
     sent: VecDeque<Group>,
+    /// What is left of finished groups: drains that wait for a repair. It has no buffers.
+    overflow: Group,
     free: Vec<usize>,
     collisions: u32,
     /// Its smallest blocks have run out while their extents were short.
@@ -142,6 +144,7 @@ impl CombiningBuffer {
             holders: FxHashMap::default(),
             filling: Group::new(job, counters),
             sent: VecDeque::new(),
+            overflow: Group::new(job, counters),
             free: Vec::new(),
             collisions: 0,
             is_outnumbered: false,
@@ -306,9 +309,19 @@ impl CombiningBuffer {
 
     fn finish_group(&mut self) -> bool {
         let Some(mut group) = self.sent.pop_front() else { return false };
-        group.transfer.wait();
+        group.transfer.wait_for_memory();
+        if !group.transfer.is_done() {
+            group.transfer.leave_held_to(&mut self.overflow.transfer);
+            self.overflow.has_readers |= group.has_readers;
+        }
         self.free.append(&mut group.buffers);
         true
+    }
+
+    fn release_overflow(&mut self) {
+        if std::mem::take(&mut self.overflow.has_readers) {
+            self.overflow.transfer.wait();
+        }
     }
 
     fn drain_all(&mut self) {
@@ -477,13 +490,15 @@ impl Buffer for CombiningBuffer {
 
     fn release(&mut self) {
         if let Some(log) = &mut self.log {
-            return log.release();
+            log.release();
+            return self.release_overflow();
         }
         let _signals = SignalMask::block();
         self.send_all();
         while self.sent.iter().any(|group| group.has_readers) {
             self.finish_group();
         }
+        self.release_overflow();
         // This thread may not look at the others again for long.
         self.sent.iter_mut().for_each(|group| group.load = None);
     }

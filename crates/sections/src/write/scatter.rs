@@ -56,7 +56,7 @@ impl Scatter {
         let capacity =
             (job.most_bytes(Use::WriteLog) / (3 * width + 48)).min(MAX_LOG_BYTES / width).clamp(64, MAX_ELEMENTS);
         counters.set_unit_bytes(width);
-        let outbox = Outbox::new(job, capacity, width, None, counters)?;
+        let outbox = Outbox::new(job, capacity, width, None, counters)?.overflowing();
         let is_atomic = handles.iter().any(|handle| handle.access.effect == Effect::AtomicStore);
         let log = Log::new(job, handles, width, capacity)?;
         let stores = Arc::new(Mutex::new(Stores { outbox, log, left: 0..0, was_emptied: false }));
@@ -87,7 +87,7 @@ impl Watched for Mutex<Stores> {
         if !std::mem::take(&mut stores.was_emptied) {
             stores.left = stores.log.take_published();
             stores.send_left();
-            stores.outbox.wait();
+            stores.outbox.wait_for_memory();
         }
     }
 }

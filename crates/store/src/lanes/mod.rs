@@ -8,6 +8,7 @@
 //! each while there are cores for them, and share them beyond that. Our own threads never share: no fault waits behind
 //! the program's requests.
 
+mod held;
 mod rounds;
 
 use std::cell::Cell;
@@ -25,7 +26,7 @@ use farside_wire::Class;
 use crate::channel::Channel;
 use crate::control::Control;
 use crate::in_flight::{PrefetchWindow, SocketShare, max_lane_requests, window_bytes};
-use crate::protocol::{Completion, Slab, Unreachable};
+use crate::protocol::{Completion, HeldWrite, Slab, Unreachable};
 use crate::request::{Op, Request};
 
 /// The longest that a lane's thread sleeps with the lane locked and its signals blocked.
@@ -84,6 +85,8 @@ pub struct Purpose {
     may_fail: bool,
     /// See [`Completion::IMPATIENT`].
     is_impatient: bool,
+    /// See [`Completion::WITHDRAWABLE`].
+    is_withdrawable: bool,
     /// What it takes of its lane's window of write-backs.
     write_back_bytes: usize,
     callback: Option<Callback>,
@@ -114,12 +117,21 @@ impl Purpose {
     pub fn write_back(bytes: usize, then: impl FnOnce(Result<(), Unreachable>) + Send + 'static) -> Self {
         Self { write_back_bytes: bytes, ..Self::fallible_write(then) }
     }
+
+    /// Has a write that may fail be [withdrawn](Unreachable::is_withdrawn), rather than wait for a repair.
+    #[must_use]
+    pub fn withdrawable(self, is_withdrawable: bool) -> Self {
+        debug_assert!(self.is_write && self.may_fail);
+        Self { is_withdrawable, ..self }
+    }
 }
 
 /// Counts the requests that have completed under one token.
 struct Slot {
     completed: AtomicU64,
     token: u64,
+    /// If its request is a [held] write that still uses its caller's memory, the room that a copy needs. Otherwise zero.
+    held_bytes: AtomicUsize,
     lane: &'static Lane,
 }
 
@@ -146,6 +158,23 @@ impl Ticket {
         if let Some(slot) = self.slot.filter(|_| !self.is_done()) {
             slot.lane.lanes.job.stall(&mut || self.finish());
         }
+    }
+
+    /// Like `wait`, but it gives up once `may_stop` says so, and then returns false.
+    pub fn wait_unless(self, mut may_stop: impl FnMut() -> bool) -> bool {
+        let mut has_stopped = false;
+        if let Some(slot) = self.slot.filter(|_| !self.is_done()) {
+            slot.lane.lanes.job.stall(&mut || {
+                let mut wait = SpinWait::default();
+                while !self.is_done() && !has_stopped {
+                    has_stopped = may_stop();
+                    if !has_stopped {
+                        self.pump(&mut wait);
+                    }
+                }
+            });
+        }
+        !has_stopped
     }
 
     /// Like `wait`, for callers that count their own stalls.
@@ -199,6 +228,9 @@ struct Token {
     window_bytes: usize,
     /// What its reply may take in a socket.
     reply_bytes: usize,
+    held: Option<HeldWrite>,
+    /// The owner of the memory that such a write has been moved to.
+    keeper: Option<Arc<dyn Send + Sync>>,
 }
 
 struct Inner {
@@ -220,6 +252,8 @@ pub struct Lane {
     is_for_program: bool,
     threads: AtomicUsize,
     requests: AtomicUsize,
+    /// Those of them that are [held]. They leave room for others.
+    held_writes: AtomicUsize,
     writes: AtomicUsize,
     write_back_bytes: AtomicUsize,
     /// How many lines its threads have reserved.
@@ -286,7 +320,7 @@ impl Lane {
 
     /// A drain of scattered stores is a request for each, and nothing else bounds their number.
     pub fn wait_for_room(&'static self) {
-        let is_full = || self.requests.load(Relaxed) >= self.lanes.max_requests;
+        let is_full = || self.requests.load(Relaxed) >= self.lanes.max_requests + self.held_writes.load(Relaxed);
         if !is_full() {
             return;
         }
@@ -427,9 +461,9 @@ impl LaneGuard {
     fn take_token(&mut self, purpose: Purpose) -> usize {
         let (lane, inner) = (self.lane, &mut *self.inner);
         let index = inner.free_tokens.pop().unwrap_or_else(|| {
-            let slot =
-                Box::leak(Box::new(Slot { completed: AtomicU64::new(0), token: inner.tokens.len() as u64, lane }));
-            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0 });
+            let (completed, token) = (AtomicU64::new(0), inner.tokens.len() as u64);
+            let slot = Box::leak(Box::new(Slot { completed, token, held_bytes: AtomicUsize::new(0), lane }));
+            inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0, held: None, keeper: None });
             inner.tokens.len() - 1
         });
         lane.requests.fetch_add(1, Relaxed);
@@ -474,6 +508,7 @@ impl LaneGuard {
     fn complete_all(&mut self) {
         self.lane.was_polled.store(true, Relaxed);
         self.inner.has_open_round = false;
+        self.note_held_writes();
         let mut completions = std::mem::take(&mut self.inner.completions);
         completions.drain(..).for_each(|completion| self.complete(completion));
         self.inner.completions = completions;
@@ -505,7 +540,7 @@ impl LaneGuard {
 
     fn complete(&mut self, Completion { token, result }: Completion) {
         let (lane, inner) = (self.lane, &mut *self.inner);
-        let index = usize::try_from(token & !Completion::IMPATIENT).expect("a token is an index");
+        let index = index_of(token);
         let token = &mut inner.tokens[index];
         let purpose = token.purpose.take().expect("a request completes once");
         if let (Err(error), false) = (&result, purpose.may_fail) {
@@ -522,16 +557,28 @@ impl LaneGuard {
         if purpose.write_back_bytes > 0 {
             lane.write_back_bytes.fetch_sub(purpose.write_back_bytes, Relaxed);
         }
+        if token.held.take().is_some() {
+            token.slot.held_bytes.store(0, Relaxed);
+            token.keeper = None;
+            lane.held_writes.fetch_sub(1, Relaxed);
+        }
         token.slot.completed.fetch_add(1, Release);
         lane.requests.fetch_sub(1, Relaxed);
         inner.free_tokens.push(index);
     }
 }
 
+/// The place among its lane's tokens of one that the store has been given.
+fn index_of(token: u64) -> usize {
+    usize::try_from(token & !(Completion::IMPATIENT | Completion::WITHDRAWABLE)).expect("a token is an index")
+}
+
 impl Token {
     fn for_store(&self) -> u64 {
-        let is_impatient = self.purpose.as_ref().is_some_and(|purpose| purpose.is_impatient);
-        self.slot.token | if is_impatient { Completion::IMPATIENT } else { 0 }
+        let Some(purpose) = &self.purpose else { return self.slot.token };
+        let impatient = if purpose.is_impatient { Completion::IMPATIENT } else { 0 };
+        let withdrawable = if purpose.is_withdrawable { Completion::WITHDRAWABLE } else { 0 };
+        self.slot.token | impatient | withdrawable
     }
 
     fn ticket(&self) -> Ticket {
@@ -590,6 +637,11 @@ impl Lanes {
     /// All that any lane has read from the lenders.
     pub fn fetched_bytes(&self) -> u64 {
         self.control.shared.traffic().iter().map(|lender| lender.fetched_bytes).sum()
+    }
+
+    /// Whether a write to the slab would wait for a repair. While none would, this is one load.
+    pub fn awaits_repair(&self, slab: Slab) -> bool {
+        self.control.shared.view.awaits_repair(slab)
     }
 
     /// The milliseconds from the start until `later` from now.
@@ -673,6 +725,7 @@ impl Lanes {
             is_for_program,
             threads: AtomicUsize::new(0),
             requests: AtomicUsize::new(0),
+            held_writes: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),
             write_back_bytes: AtomicUsize::new(0),
             reservations: AtomicUsize::new(0),

@@ -33,7 +33,7 @@ pub use coordinator::Placement;
 pub(crate) use coordinator::{Action, Coordinator, Grant, Loss, slab_limits};
 #[cfg(test)]
 pub(crate) use dispatcher::FIRST_CREDIT_BYTES;
-pub(crate) use dispatcher::{Dispatcher, LinkId, Part, Payload};
+pub(crate) use dispatcher::{Dispatcher, HeldWrite, LinkId, Part, Payload};
 pub use outcome::{Completion, Refused, Traffic, Unreachable};
 pub use view::Slab;
 pub(crate) use view::{Contact, Notice, Peer, View, Writing};

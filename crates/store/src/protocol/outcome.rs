@@ -18,6 +18,8 @@ impl Completion {
     /// A read with this bit in its token may never be needed, and fails after an eighth of the unreachable timeout. Whoever does need
     /// its bytes asks again.
     pub const IMPATIENT: u64 = 1 << 63;
+    /// A write with this bit does not wait for a repair, but is [withdrawn](Unreachable::is_withdrawn).
+    pub const WITHDRAWABLE: u64 = 1 << 62;
 }
 
 /// A request could not be served within the unreachable timeout.
@@ -31,6 +33,9 @@ pub struct Unreachable {
     pub lacks_room: bool,
     /// The timeout has not passed: the slab is [expendable](crate::Placement::expendable), and other lenders may have room for a new one.
     pub is_replaceable: bool,
+    /// The timeout has not passed: the slab awaits a repair, and the write was [not to wait](Completion::WITHDRAWABLE) for that. Its bytes
+    /// on the lenders are undefined until they are written again, which any channel may do.
+    pub is_withdrawn: bool,
 }
 
 impl fmt::Display for Unreachable {

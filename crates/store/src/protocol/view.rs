@@ -1,7 +1,7 @@
 //! What the coordinator tells the dispatchers, and what they tell it.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
@@ -80,6 +80,10 @@ pub(crate) struct Route {
     pub writing: Writing,
     /// It has one copy, and no lender in reach has room for a second.
     pub lacks_room: bool,
+    /// It has one copy, and its writes are held for a repair that is under way or waits only for its turn.
+    pub awaits_repair: bool,
+    /// Writes go on only after all copies have been fenced. So none that has been sent can land after a later one, of any channel.
+    pub awaits_fence: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +131,7 @@ impl Tables {
         let blamed = down.into_iter().chain(up.into_iter().filter(|_| !lacks_second_copy));
         let lenders = blamed.map(|contact| contact.address).collect();
         let is_replaceable = route.writing == Writing::Replaceable;
-        Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room, is_replaceable }
+        Unreachable { lenders, lacks_second_copy, lacks_room: route.lacks_room, is_replaceable, is_withdrawn: false }
     }
 
     pub fn whereabouts(&self, slab: Slab) -> Option<Whereabouts> {
@@ -147,6 +151,8 @@ impl Tables {
 #[derive(Debug, Default)]
 pub(crate) struct View {
     generation: AtomicU64,
+    /// How many routes [await a repair](Route::awaits_repair).
+    slabs_in_repair: AtomicUsize,
     tables: RwLock<Tables>,
 }
 
@@ -157,6 +163,23 @@ impl View {
 
     pub fn read(&self) -> RwLockReadGuard<'_, Tables> {
         self.tables.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// See [`Route::awaits_repair`]. While no slab does, this is one load.
+    pub fn awaits_repair(&self, slab: Slab) -> bool {
+        self.slabs_in_repair.load(Ordering::Relaxed) > 0
+            && self.read().routes.get(slab.index()).and_then(Option::as_ref).is_some_and(|route| route.awaits_repair)
+    }
+
+    /// Replaces a slab's route, in a table of so many `slabs`.
+    pub fn set_route(&self, slab: Slab, route: Option<Route>, slabs: usize) {
+        let count = |route: &Option<Route>| usize::from(route.as_ref().is_some_and(|route| route.awaits_repair));
+        self.change(|tables| {
+            tables.routes.resize(slabs, None);
+            self.slabs_in_repair.fetch_add(count(&route), Ordering::Relaxed);
+            let old = std::mem::replace(&mut tables.routes[slab.index()], route);
+            self.slabs_in_repair.fetch_sub(count(&old), Ordering::Relaxed);
+        });
     }
 
     /// The count moves before anyone can read the change, so nobody who acts after such a reader misses it.

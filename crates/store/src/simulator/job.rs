@@ -160,6 +160,10 @@ impl Channel {
         }
         self.dispatcher.handle_flush();
         notices.extend(self.dispatcher.poll_notices());
+        while let Some((token, write)) = self.dispatcher.poll_held() {
+            assert!(self.dispatcher.held_payload(token, write).is_some_and(|frame| frame.token == token));
+            network.count("write held");
+        }
         let mut completions = Vec::new();
         self.dispatcher.poll_completions(&mut completions);
         completions

@@ -161,6 +161,14 @@ fn a_lender_that_only_seemed_dead_outlives_both_ends_of_its_repair() {
 }
 
 #[test]
+fn held_writes_keep_their_order_and_withdrawn_ones_never_land_on_later_ones() {
+    let mut tally = run_each(0..150, |seed| World::new(seed).withdrawing().run_with_slow_pulls(seed));
+    add(&mut tally, run_each(0..100, |seed| World::new(seed).withdrawing().run_with_needless_repairs()));
+    add(&mut tally, run_each(0..150, |seed| World::new(seed).withdrawing().run()));
+    assert!(tally.contains_key("write held") && tally.contains_key("write withdrawn"), "{tally:#?}");
+}
+
+#[test]
 fn a_lender_that_was_only_silent_outlives_both_ends_of_its_repair() {
     let tally = run_each(0..200, |seed| World::new(seed).run_with_needless_repairs());
     assert!(tally.contains_key("crash in a needless repair"), "{tally:#?}");
@@ -444,6 +452,7 @@ type Story = (&'static str, fn(u64) -> Tally);
 const STORIES: &[Story] = &[
     ("data: faults", |seed| World::new(seed).run()),
     ("data: slow pulls", |seed| World::new(seed).run_with_slow_pulls(seed)),
+    ("data: withdrawn writes", |seed| World::new(seed).withdrawing().run_with_slow_pulls(seed)),
     ("data: apart", |seed| World::new(seed).run_apart()),
     ("data: congested", |seed| World::new(seed).run_congested(seed)),
     ("data: rounds", |seed| World::new(seed).run_with_rounds()),

@@ -95,17 +95,19 @@ pub struct Model {
     pub completed: [u32; CELLS],
     /// The channel that last wrote each cell. Another may write it only when those writes have completed.
     writers: [usize; CELLS],
+    /// How many writes to each cell have been withdrawn since one last completed. A copy may have those or not.
+    withdrawn: [u32; CELLS],
 }
 
 impl Model {
     pub fn new(slab: Slab, owner: usize) -> Self {
         let (submitted, completed, writers) = Default::default();
-        Self { slab, is_checked: true, is_released: false, owner, submitted, completed, writers }
+        Self { slab, is_checked: true, is_released: false, owner, submitted, completed, writers, withdrawn: [0; CELLS] }
     }
 
     pub fn begin_write(&mut self, channel: usize, rng: &mut Rng) -> [Option<Value>; CELLS] {
         std::array::from_fn(|cell| {
-            let is_free = self.writers[cell] == channel || self.submitted[cell] == self.completed[cell];
+            let is_free = self.writers[cell] == channel || self.is_at_rest(cell);
             (is_free && rng.bool()).then(|| {
                 (self.writers[cell], self.submitted[cell]) = (channel, self.submitted[cell] + 1);
                 Value { owner: self.owner, version: self.submitted[cell] }
@@ -113,11 +115,27 @@ impl Model {
         })
     }
 
+    fn is_at_rest(&self, cell: usize) -> bool {
+        self.submitted[cell] == self.completed[cell] + self.withdrawn[cell]
+    }
+
+    /// Whether a write that has just begun is the only one in flight to each of its cells, as a line's write-back is.
+    pub fn is_alone(&self, writes: &[Option<Value>; CELLS]) -> bool {
+        (0..CELLS).all(|it| writes[it].is_none() || self.submitted[it] == self.completed[it] + self.withdrawn[it] + 1)
+    }
+
+    pub fn withdraw_write(&mut self, writes: &[Option<Value>; CELLS]) {
+        for (withdrawn, write) in self.withdrawn.iter_mut().zip(writes) {
+            *withdrawn += u32::from(write.is_some());
+        }
+    }
+
     pub fn complete_write(&mut self, writes: &[Option<Value>; CELLS]) {
-        for (completed, write) in self.completed.iter_mut().zip(writes) {
+        for (cell, write) in writes.iter().enumerate() {
             if let Some(Value { version, .. }) = *write {
-                assert!(version == *completed + 1 || !self.is_checked, "writes completed out of order");
-                *completed = version;
+                let due = self.completed[cell] + std::mem::take(&mut self.withdrawn[cell]) + 1;
+                assert!(version == due || !self.is_checked, "writes completed out of order");
+                self.completed[cell] = version;
             }
         }
     }

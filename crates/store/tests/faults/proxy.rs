@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
+use farside_wire::handshake::Hello;
+
 #[derive(Default)]
 pub struct Mischief {
     /// Nothing passes, and nothing is lost.
@@ -27,6 +29,8 @@ pub struct Mischief {
     pub rejects_lenders: AtomicBool,
     /// Only pulls and caretakers get through.
     pub is_hidden_from_job: AtomicBool,
+    /// Pulls shake hands, and then their requests are held.
+    pub holds_pulls: AtomicBool,
     pub connections: AtomicU64,
     pub relays: AtomicU64,
     pub probes: AtomicU64,
@@ -99,7 +103,9 @@ fn forward(
         let is_frozen = || {
             mischief.is_frozen.load(Ordering::Relaxed) || number < mischief.frozen_connections.load(Ordering::Relaxed)
         };
-        while is_frozen() || is_hidden() || (is_reply && is_held()) {
+        let is_held_pull =
+            || is_pull && carried_bytes > size_of::<Hello>() as u64 && mischief.holds_pulls.load(Ordering::Relaxed);
+        while is_frozen() || is_held_pull() || is_hidden() || (is_reply && is_held()) {
             thread::sleep(Duration::from_millis(5));
         }
         if *mischief.detour.lock().unwrap() != detour

@@ -137,7 +137,13 @@ impl Copies {
             return Ok(());
         }
         let lenders = holders.iter().map(|holder| holder.address).collect();
-        Err(Unreachable { lenders, lacks_second_copy: false, lacks_room: false, is_replaceable: false })
+        Err(Unreachable {
+            lenders,
+            lacks_second_copy: false,
+            lacks_room: false,
+            is_replaceable: false,
+            is_withdrawn: false,
+        })
     }
 
     /// The known copies of a slab. Those whose lenders have failed come last.

@@ -250,7 +250,7 @@ impl Handler {
             if may_go_whole && self.goes_whole(&mut line, access) {
                 let is_table = line.policy.is_table;
                 drop(line);
-                if faults.pager.map_whole(access.line, access.intent, Cause::Fault) {
+                if faults.pager.try_map_whole(access.line, access.intent, Cause::Fault) {
                     // Its pages have left on the way, which ends a table.
                     let mut line = faults.lines.line(access.line);
                     line.policy.is_table |= is_table && matches!(line.state(), State::Clean | State::Dirty);

@@ -112,8 +112,13 @@ impl Saver {
     fn save(&self, send: impl Fn(u64) -> Result<(), Refused>) -> Result<(), SyncError> {
         let mut waited = Duration::ZERO;
         loop {
-            let replacements = self.replace_lost_slabs();
-            match self.await_writes(&send).and_then(|()| Ok(self.store.sync()?)) {
+            let (replacements, withdrawals) = (self.replace_lost_slabs(), self.evictor.withdrawals());
+            let written = self.await_writes(&send);
+            if written.is_ok() && self.evictor.withdrawals() != withdrawals {
+                // A line that was on its way is dirty again.
+                continue;
+            }
+            match written.and_then(|()| Ok(self.store.sync()?)) {
                 Err(SyncError::Unreachable(error))
                     if error.is_replaceable && waited < self.store.unreachable_timeout() =>
                 {

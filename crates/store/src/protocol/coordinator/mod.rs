@@ -698,10 +698,7 @@ impl Coordinator {
         let route =
             self.slabs[slab.index()].as_ref().map(|replicas| replicas.route(&self.peers, self.unreachable_timeout));
         if self.view.read().routes.get(slab.index()) != Some(&route) {
-            self.view.change(|tables| {
-                tables.routes.resize(self.slabs.len(), None);
-                tables.routes[slab.index()] = route;
-            });
+            self.view.set_route(slab, route, self.slabs.len());
         }
     }
 }

@@ -8,12 +8,15 @@
 //! flight together take the same links, and so arrive in order. If one fails, it and every later write to its slab are
 //! parked, and go again in their first order once the slab is in a later epoch.
 //!
+//! Writes that wait for a repair are [held].
+//!
 //! The unreachable timeout measures a lack of progress, never a request's age. It runs while a request stays parked with
 //! nowhere to go, or while it keeps losing connections to a lender that replies neither to an older request nor to one like it:
 //! in the same direction, and at least as large. Long before that, such a lender is reported, and so is each connection that is
 //! given up for its silence. The lender may well answer the coordinator's pings: a path can drop only large packets, or only
 //! new connections.
 
+mod held;
 mod lenders;
 mod links;
 mod replies;
@@ -22,6 +25,7 @@ mod routes;
 mod silences;
 mod waits;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +33,7 @@ use arrayvec::ArrayVec;
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
 use farside_wire::{Class, Epoch, JobId, SlabId, Version};
+pub(crate) use held::HeldWrite;
 use lenders::Lenders;
 #[cfg(test)]
 pub(crate) use links::FIRST_CREDIT_BYTES;
@@ -88,6 +93,8 @@ struct Pending<P: Payload> {
     losses: Losses,
     parked_at: Duration,
     next_try_at: Duration,
+    /// It has been named by [`Dispatcher::poll_held`].
+    is_held: bool,
     /// It shares its token with the rest of its [round](rounds).
     is_in_round: bool,
     /// If it is a bundle. Its `id` is then the first one's.
@@ -143,6 +150,8 @@ struct Writes {
     /// The link that those are on, if they are relayed.
     relay: Option<LinkId>,
     parked: usize,
+    /// The slots of the last of those, in order. They are not in [`Dispatcher::parked`], which has at least one earlier write.
+    queued: VecDeque<usize>,
     /// A write of this epoch failed, so none may be sent until a later one.
     failed_in: Option<Epoch>,
     /// The last pass over the parked requests that left one of these parked.
@@ -191,6 +200,8 @@ pub(crate) struct Dispatcher<P: Payload> {
     abandoned: Vec<LinkId>,
     notices: Vec<Notice>,
     completions: Vec<Completion>,
+    /// Slots of writes that have become held.
+    held: Vec<usize>,
     /// What lenders have answered since it was last asked for.
     traffic: Vec<(Peer, Traffic)>,
 }
@@ -224,6 +235,7 @@ impl<P: Payload> Dispatcher<P> {
             abandoned: Vec::new(),
             notices: Vec::new(),
             completions: Vec::new(),
+            held: Vec::new(),
             traffic: Vec::new(),
         }
     }
@@ -237,7 +249,9 @@ impl<P: Payload> Dispatcher<P> {
         let class = if self.separates_classes || is_write { class } else { Class::Demand };
         let slot = self.add(token, id, class, payload);
         let is_behind = is_write && self.writes.entry(id).or_default().parked > 0;
-        if is_behind || !matches!(self.try_send(slot), Try::Sent) {
+        if is_behind {
+            self.park_behind(slot);
+        } else if !matches!(self.try_send(slot), Try::Sent) {
             self.park(slot);
         }
     }
@@ -266,6 +280,7 @@ impl<P: Payload> Dispatcher<P> {
             losses,
             parked_at,
             next_try_at,
+            is_held: false,
             is_in_round: false,
             parts: Vec::new(),
         })
@@ -560,13 +575,23 @@ impl<P: Payload> Dispatcher<P> {
             parked.iter().for_each(|&slot| self.pending[slot].parked_at = self.now);
         }
         parked.retain(|&slot| !self.unpark(slot));
+        if !self.parked.is_empty() {
+            // Those have come to the front of their slabs' queues.
+            parked.append(&mut self.parked);
+            parked.sort_by_key(|&slot| self.pending[slot].serial);
+        }
         self.parked = parked;
     }
 
     /// Sends or completes a parked request, if its time has come.
     fn unpark(&mut self, slot: usize) -> bool {
+        let (id, is_write) = (self.pending[slot].id, self.pending[slot].payload.is_write());
+        if is_write && self.must_withdraw(slot) {
+            self.uncount_parked(slot);
+            self.withdraw(slot);
+            return true;
+        }
         let request = &self.pending[slot];
-        let (id, is_write) = (request.id, request.payload.is_write());
         if is_write && self.writes[&id].blocked_in_pass == self.pass {
             return false;
         }
@@ -582,12 +607,10 @@ impl<P: Payload> Dispatcher<P> {
             self.try_send(slot)
         };
         let stays = matches!((&attempt, is_overdue), (Try::Waiting, _) | (Try::Stuck, false));
-        if let Some(writes) = self.writes.get_mut(&id).filter(|_| is_write) {
-            if stays {
-                writes.blocked_in_pass = self.pass;
-            } else {
-                writes.parked -= 1;
-            }
+        if is_write && stays {
+            self.writes.get_mut(&id).expect("an incomplete write is counted").blocked_in_pass = self.pass;
+        } else if is_write {
+            self.uncount_parked(slot);
         }
         match attempt {
             Try::Released => {
@@ -679,6 +702,8 @@ mod tests {
                 filling: None,
                 writing,
                 lacks_room: false,
+                awaits_repair: false,
+                awaits_fence: false,
             })
         };
         let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };

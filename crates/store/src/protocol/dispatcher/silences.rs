@@ -135,6 +135,8 @@ mod tests {
             filling: None,
             writing,
             lacks_room: false,
+            awaits_repair: false,
+            awaits_fence: false,
         };
         view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
         let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);

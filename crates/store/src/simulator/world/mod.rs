@@ -69,6 +69,8 @@ pub struct World {
     has_stale_copies: bool,
     /// There are many lenders, and nearly all requests read one slab.
     is_skewed: bool,
+    /// A write that is alone in its cells is withdrawn rather than held. Any channel may then write those cells.
+    withdraws: bool,
     /// One step in this many brings a fault.
     calm_steps: u32,
     /// Only in the story in which the job is suspended, and the lenders' caretakers run.
@@ -108,6 +110,7 @@ impl World {
             is_reckless,
             may_crash: true,
             has_stale_copies: false,
+            withdraws: false,
             is_skewed,
             absence: None,
             rounds: None,
@@ -127,6 +130,11 @@ impl World {
         }
         self.announce();
         self
+    }
+
+    /// Lets writes be withdrawn, in any story.
+    pub fn withdrawing(self) -> Self {
+        Self { withdraws: true, ..self }
     }
 
     fn rack_of(&self, machine: usize) -> Option<String> {
@@ -400,7 +408,9 @@ impl World {
             return self.submit_round(channel, index);
         }
         self.last_token += 1;
-        let (token, bytes) = (self.last_token, rng.choice([8, 100 << 10, 2 << 20]).unwrap());
+        let is_withdrawable = self.withdraws && writes.is_some_and(|writes| model.is_alone(&writes));
+        let token = self.last_token | if is_withdrawable { Completion::WITHDRAWABLE } else { 0 };
+        let bytes = rng.choice([8, 100 << 10, 2 << 20]).unwrap();
         let frame =
             Frame { token, slab: SlabId(0), epoch: Epoch(0), version: Version(0), tag: 0, bytes, writes, parts: None };
         self.submitted.insert(token, Submitted { model: index, frame, floor: model.completed });
@@ -411,6 +421,11 @@ impl World {
         let Submitted { model: index, frame, floor } = self.submitted.remove(&token).expect("it completes once");
         let (model, received) = (&mut self.models[index], self.channels[channel].received.remove(&token));
         match (result, frame.writes) {
+            (Err(error), Some(writes)) if error.is_withdrawn => {
+                assert!(token & Completion::WITHDRAWABLE != 0, "a write was withdrawn that should have waited");
+                model.withdraw_write(&writes);
+                self.network.count("write withdrawn");
+            }
             (Err(error), writes) => {
                 assert!(self.may_fail(&error), "{error}");
                 self.models[index].is_checked &= writes.is_none();

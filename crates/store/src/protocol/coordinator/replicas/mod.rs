@@ -190,6 +190,8 @@ impl Replicas {
             filling,
             writing,
             lacks_room,
+            awaits_repair: writing == Writing::Held && self.hosts_in_reach(peers) == 1 && !self.is_hopeless(peers),
+            awaits_fence: writing != Writing::Open && !self.is_at_rest(),
         }
     }
 
