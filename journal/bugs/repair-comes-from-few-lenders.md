@@ -1,6 +1,6 @@
 # One link carries most of a repair, while the other lenders idle
 
-**Status:** open. Its reproducer is `tests/bugs/repair-comes-from-few-lenders`.
+**Status:** mended.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -13,6 +13,9 @@ On 120 machines, 10 GiB took 17 s. One source sent over a third, at its link's l
 
 **Cause** (*confirmed* by lenders' counters): an object keeps a pair for 2 GiB, and sees only its own pairs' bytes (store/src/protocol/coordinator/layout/stripes.rs:17,100). Every job then chooses the source's emptiest partner, counting only its own pulls (replicas/search.rs:101).
 
-**A fix of the kind:** lenders report the bytes shared with each partner; choose the least. Keep an object's *read* copies on few lenders, and rotate its second copies over their partners. Draw targets at random, weighted by room. Eight partners then allow 3.8 s there (estimate).
+**Fix:** a large reservation tells its lenders of its pairs before it asks for them, and changes those that already share much. Targets are drawn at random, and each source has two pulls at a time.
+[The design page](../store-even-pairs.md) has the options and the figures.
 
-**At 902e5cdf:** shows.
+**Tests,** in the simulator's `capacity/spread.rs`: `no_partner_has_to_send_much_of_a_loss_although_jobs_allocate_at_once`, `an_empty_lender_is_the_target_of_little_more_of_a_repair_than_others`, and a new bound in `under_forty_jobs…`.
+
+**What it costs a plain job:** one round trip for an allocation that gives a pair a 64th of a lender, in a cluster of seven lenders or more. It has as many pairs and lenders as before, so no more sends.
