@@ -23,8 +23,8 @@ pub struct Settings {
     pub machine_bytes: u64,
     /// The bound on its far memory, counting one copy.
     pub far_limit_bytes: Option<u64>,
-    /// Whether lenders hold memory for it.
-    pub has_reservation: bool,
+    /// The heap for which lenders hold memory, or 0.
+    pub reserved_bytes: u64,
     /// How long a read waits while both copies are unreachable.
     pub unreachable_timeout: Duration,
     /// Whether it waits without a limit while it lacks only a second host.

@@ -44,8 +44,8 @@ pub use control::waking;
 use control::{Control, Order};
 use farside_wire::Whereabouts;
 pub use farside_wire::{
-    Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, Member, Outlook,
-    SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
+    Class, Field, Fields, JobId, MAX_ELEMENTS, MAX_FIELDS, MAX_PAYLOAD_BYTES, MAX_SLAB_BYTES, MAX_SMALL_SLABS, Member,
+    Outlook, SLAB_UNIT_BYTES, Secret, StoredLine, Whole,
 };
 pub use in_flight::{LANE_WRITE_BYTES, SocketShare};
 pub use pool::{MAX_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};

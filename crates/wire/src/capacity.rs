@@ -9,6 +9,16 @@ use crate::SLAB_UNIT_BYTES;
 /// and would seldom fit so well again. Three lenders need no margin, as each of them has a part in every slab.
 const MARGIN_DIVISOR: u64 = 40;
 
+/// Slabs of at most this size find room in a cluster that is nearly full.
+pub const MAX_SMALL_SLAB_BYTES: u64 = 8 << 20;
+/// But an allocation is not cut into more than this many for it.
+pub const MAX_SMALL_SLABS: usize = 4096;
+/// No [large share](large_share_bytes) is smaller. The rule for sizing counts on 32 slabs for each lender.
+pub const MIN_LARGE_SHARE_BYTES: u64 = 32 * MAX_SMALL_SLAB_BYTES;
+/// A job with large shares makes no slab larger than one part in this many of one.
+/// With quarters, the simulator refused one reservation in a hundred its last array: see journal/cluster-reservations.md.
+pub const SLABS_PER_LARGE_SHARE: u64 = 8;
+
 /// The names of jobs that hold memory and are not heard from. It is shown as a sentence to follow a refusal, if there are any.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SilentJobs(pub Vec<String>);
@@ -123,6 +133,14 @@ pub fn sized_heap_bytes_with(lenders: &[(&str, u64)], spare_lenders: u64) -> u64
     let tenths = if lenders.len() == 4 { 23 } else { 21 };
     // A host may have more than the others can match.
     usable_bytes.min(2 * most_heap_bytes(lenders)) * 10 / tenths
+}
+
+/// The size from which a lender's share of a reservation is *large*, so that it needs no more margin than the rule for sizing has.
+/// `None` if the reservation is too small for so many lenders, or its smallest slabs are too large.
+pub fn large_share_bytes(reserved_bytes: u64, lenders: usize) -> Option<u64> {
+    let even_bytes = reserved_bytes.saturating_mul(2).checked_div(lenders as u64)?;
+    let small_slab_bytes = (reserved_bytes / MAX_SMALL_SLABS as u64).max(MAX_SMALL_SLAB_BYTES);
+    (even_bytes / small_slab_bytes >= MIN_LARGE_SHARE_BYTES / MAX_SMALL_SLAB_BYTES).then_some(even_bytes)
 }
 
 /// The part of the most heap that so many lenders could hold which is not granted.

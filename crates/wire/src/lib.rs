@@ -27,7 +27,8 @@ mod version;
 mod whereabouts;
 
 pub use capacity::{
-    SilentJobs, are_two_hosts, can_place_copies, can_repair_any_loss, grantable_bytes, margin_bytes, most_heap_bytes,
+    MAX_SMALL_SLAB_BYTES, MAX_SMALL_SLABS, MIN_LARGE_SHARE_BYTES, SLABS_PER_LARGE_SHARE, SilentJobs, are_two_hosts,
+    can_place_copies, can_repair_any_loss, grantable_bytes, large_share_bytes, margin_bytes, most_heap_bytes,
     repairable_bytes, sized_heap_bytes, sized_heap_bytes_with, two_copies_bytes,
 };
 pub use checksum::Checksum;

@@ -17,7 +17,7 @@ use farside_abi::LINE_BYTES;
 use farside_critical::SpinWait;
 use farside_governor::paging::ages::Heat;
 use farside_store::lanes::Lanes;
-use farside_store::{Placement, Refused, Slab, Store};
+use farside_store::{MAX_SMALL_SLABS, Placement, Refused, Slab, Store};
 use rangemap::RangeSet;
 
 use crate::address::{
@@ -40,8 +40,6 @@ use crate::sys::{self, Guard, Lock};
 use crate::table::object::{MAX_OBJECTS, Object, ObjectSpec};
 use crate::table::{Place, Table};
 
-/// Small slabs find room in a cluster that is nearly full. But a reservation is not cut into more than this many for it.
-const MAX_SMALL_SLABS: usize = 4096;
 /// An arena cannot give back part of a slab. So all that a job reserves ahead is at most one part in this many of the
 /// lenders' room, lest that be what another allocation lacks.
 const SPARE_DIVISOR: usize = 64;

@@ -102,7 +102,8 @@ impl Shared {
     pub fn admit(&self, mut members: Vec<Member>) -> Vec<Member> {
         self.pool().admit(&mut members);
         self.lenders.store(members.iter().filter(|member| !member.draining).count(), Ordering::Relaxed);
-        self.slab_limits.iter().zip(slab_limits(&members)).for_each(|(it, bytes)| it.store(bytes, Ordering::Relaxed));
+        let limits = slab_limits(&members, self.config.reserved_bytes);
+        self.slab_limits.iter().zip(limits).for_each(|(it, bytes)| it.store(bytes, Ordering::Relaxed));
         members
     }
 
@@ -214,7 +215,7 @@ impl Control {
             view: Arc::default(),
             seed: AtomicU64::new(seed),
             lenders: AtomicUsize::new(0),
-            slab_limits: slab_limits(&[]).map(AtomicU64::new),
+            slab_limits: slab_limits(&[], 0).map(AtomicU64::new),
             sends: AtomicU64::new(0),
             unanswered_write_bytes: Arc::default(),
             traffic: Mutex::default(),

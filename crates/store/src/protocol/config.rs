@@ -31,8 +31,8 @@ pub struct Config {
     pub ask_for_members: fn() -> Option<Vec<Member>>,
     /// Is called when the store finds that its process [has been suspended](crate::waking). It must not wait.
     pub note_waking: fn(),
-    /// Whether lenders hold memory for the job. It then places no slab before it has heard how much.
-    pub has_holds: bool,
+    /// The job's reservation, or 0. With one, it places no slab before it has heard how much each lender holds.
+    pub reserved_bytes: u64,
     /// Whether requests wait for the lenders' credits, and prefetches queue apart from demand reads.
     pub credits: bool,
     /// Whether reads go to the less busy copy, and hot slabs get more copies.
@@ -75,7 +75,7 @@ impl Config {
             count_reserved: |bytes, _| bytes,
             ask_for_members: || Some(Vec::new()),
             note_waking: || (),
-            has_holds: false,
+            reserved_bytes: 0,
             credits: true,
             balancing: true,
             relays: true,

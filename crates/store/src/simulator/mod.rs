@@ -483,6 +483,7 @@ const STORIES: &[Story] = &[
     ("capacity: a rack lost at the brim", |seed| untallied(seed, capacity::run_lost_at_the_brim)),
     ("capacity: a silent rack", |seed| untallied(seed, capacity::run_with_a_silent_rack)),
     ("capacity: restarts", |seed| untallied(seed, capacity::run_with_restarts)),
+    ("capacity: reserved", |seed| untallied(seed, capacity::run_reserved)),
     ("capacity: racing", |seed| untallied(seed, capacity::run_racing)),
     ("capacity: shrinking", |seed| untallied(seed, capacity::run_shrinking)),
 ];

@@ -49,7 +49,7 @@ impl Owner {
             unreachable_timeout: settings.unreachable_timeout,
             awaits_second_host: settings.awaits_second_host,
             is_child: true,
-            has_holds: settings.has_reservation,
+            reserved_bytes: settings.reserved_bytes,
             balancing: !settings.without.balancing,
             ask_for_members: || ENQUIRY.wait().ask(),
             ..Config::new(settings.job.heap(heap), settings.secret.clone())

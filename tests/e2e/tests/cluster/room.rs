@@ -89,3 +89,24 @@ fn a_cluster_that_is_sized_by_the_rule_admits_and_honours_its_jobs_reservation()
     cluster.kill(0);
     job.run(&["check", "write"]);
 }
+
+#[test]
+fn a_reservation_takes_the_last_room_although_that_is_too_little_for_its_margins() {
+    let cluster = Cluster::start(3, "256MiB");
+    let mut first = Ledger::start(&cluster, &[]);
+    first.run(&["allocate 16"; 7]);
+    // With its margins it would need 151 MiB on each.
+    let mut second = Ledger::start(&cluster, &["--reserve=120MiB", "--reserve-timeout=60s"]);
+    second.run(&["allocate 16"; 7]);
+    second.run(&["write", "check"]);
+}
+
+#[test]
+fn a_cluster_that_is_sized_by_the_rule_holds_several_large_reservations_at_once() {
+    // 2.1 times twice 680 MiB, and one lender.
+    let cluster = Cluster::start(5, "716MiB");
+    let mut jobs = [(); 2].map(|()| Ledger::start(&cluster, &["--reserve=680MiB", "--reserve-timeout=60s"]));
+    for job in &mut jobs {
+        job.run(&["allocate 64"; 10]);
+    }
+}

@@ -216,7 +216,7 @@ pub fn run(options: Options) -> Result<Infallible> {
         invitation: None,
         secret: cluster::secret()?,
         far_limit_bytes: None,
-        has_reservation: options.reserve.is_some(),
+        reserved_bytes: options.reserve.unwrap_or(0),
         machine_bytes: farside_launch::memory::machine_bytes().unwrap_or(local_memory_bytes),
         unreachable_timeout: options.unreachable_timeout.unwrap_or(Duration::from_mins(2)),
         awaits_second_host: options.unreachable_timeout.is_none(),

@@ -384,7 +384,7 @@ impl Peers {
             standstill: Standstill::default(),
             room_is_coming_until: Duration::ZERO,
             are_standbys_waived: false,
-            has_holds: config.has_holds,
+            has_holds: config.reserved_bytes > 0,
             detours: Detours::default(),
             now,
             beat_at,

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use farside_wire::{MAX_SLAB_BYTES, Member, SLAB_UNIT_BYTES};
+use farside_wire::{
+    MAX_SLAB_BYTES, MAX_SMALL_SLAB_BYTES, Member, SLAB_UNIT_BYTES, SLABS_PER_LARGE_SHARE, large_share_bytes,
+};
 
 use crate::protocol::view::Peer;
 
@@ -15,13 +17,14 @@ const CROWDED_DIVISOR: u64 = 16;
 const SLABS_PER_LENDER: u64 = 32;
 /// What larger slabs cannot use is tried in ones that are this many times smaller, and at most this large.
 const SMALL_SLAB_DIVISOR: u64 = 4;
-const MAX_SMALL_SLAB_BYTES: u64 = 8 << 20;
 
 /// The largest slab that these lenders pack well, and the largest to fall back on when that is refused.
-pub(crate) fn slab_limits(members: &[Member]) -> [u64; 2] {
+/// The first must also pack well into the shares of a job that has `reserved_bytes`.
+pub(crate) fn slab_limits(members: &[Member], reserved_bytes: u64) -> [u64; 2] {
     let sizes: Vec<u64> = members.iter().filter(|it| !it.draining).map(|member| member.capacity_bytes).collect();
     let bytes = sizes.iter().sum::<u64>() / sizes.len().max(1) as u64 / SLABS_PER_LENDER;
-    [bytes, MAX_SMALL_SLAB_BYTES.min(bytes / SMALL_SLAB_DIVISOR)]
+    let share_bytes = large_share_bytes(reserved_bytes, sizes.len()).unwrap_or(u64::MAX);
+    [bytes.min(share_bytes / SLABS_PER_LARGE_SHARE), MAX_SMALL_SLAB_BYTES.min(bytes / SMALL_SLAB_DIVISOR)]
         .map(|bytes| (bytes / SLAB_UNIT_BYTES * SLAB_UNIT_BYTES).clamp(SLAB_UNIT_BYTES, MAX_SLAB_BYTES))
 }
 

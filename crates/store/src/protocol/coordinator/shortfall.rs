@@ -21,7 +21,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farside_wire::{
-    Member, Outlook, Whole, are_two_hosts, can_repair_any_loss, grantable_bytes, margin_bytes, most_heap_bytes,
+    MIN_LARGE_SHARE_BYTES, Member, Outlook, Whole, are_two_hosts, can_repair_any_loss, grantable_bytes, margin_bytes,
+    most_heap_bytes,
 };
 
 use super::peers::{Lender, Peers};
@@ -35,8 +36,10 @@ pub(super) const LONGEST_ABSENCE: Duration = Duration::from_secs(20);
 /// Allocations come in bursts, so standbys that were given up are not sought again for this long.
 const WAIVER: Duration = Duration::from_secs(2);
 
-/// A hold gives at most one part in this many to the cluster's margin. It is an eighth larger than its reservation, which so stays whole.
+/// A hold gives at most one part in this many to the cluster's margin. It is that much larger than its reservation, which so stays whole.
 const HOLD_MARGIN_DIVISOR: u64 = 10;
+/// The same for one in [large shares](farside_wire::large_share_bytes).
+const LARGE_HOLD_MARGIN_DIVISOR: u64 = 21;
 
 /// What one lender has lent.
 #[derive(Default)]
@@ -186,7 +189,9 @@ impl Shortfall {
         }
         let holds = || survey.usable(peers).map(|(_, books)| books.own_hold_bytes);
         let repair_bytes = holds().max().unwrap_or(0);
-        let spare_bytes = (holds().sum::<u64>() - repair_bytes) / 2 / HOLD_MARGIN_DIVISOR;
+        let is_large = repair_bytes >= MIN_LARGE_SHARE_BYTES;
+        let divisor = if is_large { LARGE_HOLD_MARGIN_DIVISOR } else { HOLD_MARGIN_DIVISOR };
+        let spare_bytes = (holds().sum::<u64>() - repair_bytes) / 2 / divisor;
         let margin_bytes = margin_bytes(survey.most_heap_bytes(peers), holds().count()).min(spare_bytes);
         (unfilled_bytes.saturating_sub(repair_bytes) / 2).saturating_sub(margin_bytes)
     }

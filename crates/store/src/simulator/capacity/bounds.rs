@@ -98,7 +98,7 @@ fn a_job_that_uses_its_reservation_takes_nothing_more_from_another() {
     let greedy_units = |used_units| {
         let mut cluster = Cluster::new(1, &Vec::from_iter((0..40).map(|host| (host, 48))), 2, 1);
         cluster.hold(0, 14);
-        cluster.configure(|config| Config { has_holds: true, ..config });
+        cluster.configure(|config| Config { reserved_bytes: 200 * SLAB_UNIT_BYTES, ..config });
         assert!(cluster.take(0, &vec![1; used_units]));
         for slabs in [64, 8] {
             while cluster.take(1, &vec![1; slabs]) {}

@@ -8,6 +8,7 @@ mod hosts;
 mod losses;
 mod racks;
 mod regaining;
+mod reserved;
 mod restarts;
 mod shrinking;
 mod sizing;
@@ -28,6 +29,7 @@ use crate::protocol::{Action, Config, Coordinator, Loss, Peer, Placement, Slab, 
 pub use bounds::run as run_racing;
 pub use losses::run;
 pub use racks::{run_lost_at_the_brim, run_sized_in_racks, run_with_a_silent_rack};
+pub use reserved::run as run_reserved;
 pub use restarts::run as run_with_restarts;
 pub use shrinking::run as run_shrinking;
 pub use sizing::{

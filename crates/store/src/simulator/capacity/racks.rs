@@ -114,7 +114,7 @@ pub fn run_lost_at_the_brim(seed: u64) {
     let is_lost = |member: &Member| member.host == chosen.host || (loses_a_rack && member.rack == chosen.rack);
     let members = Vec::from_iter(cluster.lenders.iter().map(|lender| lender.member.clone()));
     let left = Vec::from_iter(members.iter().filter(|it| !is_lost(it)).map(|it| (it.host.as_str(), it.capacity_bytes)));
-    let [slab_bytes, _] = slab_limits(&members);
+    let [slab_bytes, _] = slab_limits(&members, 0);
     let most_units = (repairable_bytes(&left, slab_bytes) / SLAB_UNIT_BYTES).min(cluster.sized_units(Sizing::Full));
     while let left_units @ 1.. = most_units - cluster.granted_units() {
         let (job, units) = (cluster.rng.usize(..cluster.jobs.len()), cluster.rng.u64(1..=most_units).min(left_units));

@@ -27,10 +27,14 @@ impl Cluster {
     /// Whether a job is granted an array, which it cuts into slabs as the cache does.
     pub(super) fn take_array(&mut self, job: usize, units: u64) -> bool {
         let members = self.living().map(|(index, _)| self.lenders[index].member.clone());
-        slab_limits(&members.collect::<Vec<_>>()).into_iter().any(|most_bytes| {
-            let count = units.div_ceil(most_bytes / SLAB_UNIT_BYTES);
-            self.take(job, &Vec::from_iter((0..count).map(|slab| (units - slab).div_ceil(count))))
-        })
+        let limits = slab_limits(&members.collect::<Vec<_>>(), 0);
+        limits.into_iter().any(|most_bytes| self.take_cut(job, units, most_bytes / SLAB_UNIT_BYTES))
+    }
+
+    /// Whether a job is granted an array in slabs of at most `most_units`.
+    pub(super) fn take_cut(&mut self, job: usize, units: u64, most_units: u64) -> bool {
+        let count = units.div_ceil(most_units);
+        self.take(job, &Vec::from_iter((0..count).map(|slab| (units - slab).div_ceil(count))))
     }
 
     /// The jobs take arrays in any order, until they have all that the rule allows.

@@ -70,7 +70,7 @@ impl Proxy {
             is_child: true,
             limit_bytes: settings.far_limit_bytes,
             count_reserved,
-            has_holds: settings.has_reservation,
+            reserved_bytes: settings.reserved_bytes,
             ..Config::new(heap, settings.secret.clone())
         })?;
         let members = audience.members();
