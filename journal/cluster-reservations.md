@@ -24,6 +24,34 @@ So `--stats` now has `peak_reserved_bytes`, which is what the limit counts. That
 
 **A job's figures go through etcd,** so that `farside status` need reach no machine that runs jobs. An update every 10 s makes 4 writes a second for 40 jobs.
 
+## Shares by the rule
+
+An eighth and 16 MiB for each share come to more than the rule for sizing allows, so the last of forty jobs waited in a cluster that was sized for them all. Early jobs keep what they hold, so no rule for the late ones can mend that.
+A job's shares are a cluster of its own, and the simulator already shows that the rule is enough for one. So we tried shares of just the rule's size.
+
+A new story gives two to four jobs such shares of lenders that have no other room, in half of the seeds beside a greedy job. Each then takes its reservation in arrays of any size and order.
+
+| Shares | Margin | Largest slab | Seeds with a refusal |
+|---|---|---|---|
+| 256 to 320 MiB | The rule's | 64 MiB, a quarter of a share | 6 of about 750 |
+| The same | The rule's | 32, 16 and 8 MiB | 0 of 600 each |
+| The same | An eighth and 16 MiB | 64 MiB | 0 of 600 |
+| 40 to 256 MiB | The rule's, and 16 MiB | 64 MiB | 0 of 600 |
+| The same | An eighth and 16 MiB | 64 MiB | 1 of 600, by 3 units of 64 |
+| 40 to 512 MiB | The least that is now accepted | As now | 0 of 3,000 |
+
+The first row was our first design, and it passed its first 60 seeds. The rule counts on slabs that are small beside a lender, and a share is much smaller than its lender.
+So a job with large shares makes no slab larger than an eighth of one. That needs the size of its reservation in the store, which had known only that there was one.
+
+| Other option, by reasoning | Against it |
+|---|---|
+| Call only those shares large that hold eight of the job's usual slabs | No slab would shrink, but 100 GB on 120 lenders would not count |
+| Make slabs small only once the cluster is full | The early, large ones would still be in the way |
+| The rule's margin for small shares too | They end in remnants of up to 16 MiB, which is more than that margin. Slabs of 2 MiB as a last resort would lower the bound, at one more try for every refusal |
+| Put a small reservation on fewer lenders | Each job holds its own room for repair, which is one share. Fewer, larger shares waste more that way |
+
+A hold also gave up a tenth of itself to the cluster's margin, which a large one cannot spare. Lowering that for all holds let a job that outgrew a small one take a unit of that margin, so it depends on the share.
+
 ## What a hold does not guarantee
 
 - It is bytes, and slabs are whole. We first held an eighth more, and had two jobs allocate their reservations, in blocks of five sizes, after a third had filled the cluster.

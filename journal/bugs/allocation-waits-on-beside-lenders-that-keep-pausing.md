@@ -8,5 +8,8 @@
 - **Cause:** an allocation's time begins anew whenever the lenders' count of arrived bytes grows. That count included copies which were then thrown away.
 - **Fix:** a lender takes a half-made copy off its count when it drops it. The allocation goes by the highest count of all its rounds, so bytes that only come again prolong nothing.
   Each round has a mark of its own besides, or it would be cut short while it makes up for the last.
-- **Tests:** in the simulator, `an_allocation_is_refused_if_the_copies_that_would_make_room_keep_breaking_off`; on real processes, `tests/bugs/allocation-waits-on-beside-lenders-that-keep-pausing`.
-- **Cost:** after a move has broken off, the next ones must bring more than it had within the allocation's timeout. It is refused otherwise, although they might have ended.
+  And once the cluster has changed more than four times with no room gained, no bytes prolong the wait at all.
+- **A wrong guess:** that the first part would do. It passed in the simulator, and the reproducer still had no answer after eight minutes. A trace showed the highest count creeping up, by 24 KiB at a time.
+  Some empty slabs did reach the pausing lenders, and were repaired elsewhere at the next pause, and both moves were whole copies. Each return of a lender also began the effort afresh, so its fruitless rounds never added up.
+- **Tests:** in the simulator, `…keep_breaking_off` and `…keep_pausing` in `slow_moves.rs`; on real processes, `tests/bugs/allocation-waits-on-beside-lenders-that-keep-pausing`.
+- **Cost:** after a move has broken off, the next ones must bring more than it had within the allocation's timeout. It is refused otherwise, although they might have ended. So it is if five lenders come or go during one round of slow moves.

@@ -1,6 +1,6 @@
 # A reservation waited for another job's extra copies
 
-**Status:** mended in part: in about one run of ten it still waits. By the sums, that run is within the margins that a reservation needs; `tests/bugs/reservation-waits-although-there-is-room` shows those.
+**Status:** mended. In about one run of ten it still waited, by the sums for its margins. It now [does without those](sized-cluster-refuses-a-reservation.md#several-jobs-and-the-last-room).
 
 - **Found by:** a tester of the store.
 - **How it showed:** `--reserve` held up the queue for as long as another job stayed hot. Without it, the memory was granted.

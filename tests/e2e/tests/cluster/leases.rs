@@ -206,7 +206,7 @@ fn an_abandoned_job_loses_nothing_to_a_reservation_that_would_still_wait() {
     let cluster = Cluster::with_options(3, &["--capacity=256MiB", "--job-grace=1s"], true);
     let ledger = abandoned_job(&cluster, 3, &[]);
     let _living = Ledger::filled(&cluster, &[]);
-    let waiting = Ledger::start(&cluster, &["--reserve=136MiB"]);
+    let waiting = Ledger::start(&cluster, &["--reserve=162MiB"]);
     waiting.process.wait_for_output("no room yet");
     drop(waiting);
     assert_is_whole(&cluster, ledger);

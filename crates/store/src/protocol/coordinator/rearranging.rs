@@ -38,6 +38,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 const SLABS_PER_PERIOD: usize = 64;
 /// An effort ends after so many rounds in a row that have brought no progress.
 const FRUITLESS_ROUNDS: u32 = 8;
+/// Arriving bytes prolong no wait once the cluster has changed more often than this, with no room gained. That allows for two lenders that leave and return.
+const MAX_FRESH_STARTS: u32 = 4;
 /// The next round begins when no byte of this one's steps has arrived for this long, even if copies are still being made.
 const LONGEST_ROUND: Duration = Duration::from_secs(10);
 /// A job that has sent a lender nothing for this long is stopped or dead, and is not waited for.
@@ -84,6 +86,29 @@ impl Effort {
     }
 }
 
+/// What all rounds have achieved, since there was last no need for any. It outlasts the efforts, which begin afresh at every change of the cluster.
+#[derive(Default)]
+struct AllRounds {
+    /// A round that only brings again what another has lost adds nothing.
+    arrivals: Progress,
+    least_trouble_bytes: Option<u64>,
+    /// Since the trouble last shrank.
+    fresh_starts: u32,
+}
+
+impl AllRounds {
+    fn count_round(&mut self, trouble_bytes: u64) {
+        if self.least_trouble_bytes.is_none_or(|least_bytes| trouble_bytes < least_bytes) {
+            (self.least_trouble_bytes, self.fresh_starts) = (Some(trouble_bytes), 0);
+        }
+    }
+
+    /// Whether these bytes are worth waiting on for. Lenders that keep leaving undo the moves to them, and the repairs bring bytes too.
+    fn note_arrivals(&mut self, arrived_bytes: u64, now: Duration) -> bool {
+        self.arrivals.note(arrived_bytes, now) && self.fresh_starts <= MAX_FRESH_STARTS
+    }
+}
+
 /// What an allocation asks for, and of how full a cluster.
 #[derive(Clone, Copy)]
 struct Request {
@@ -102,8 +127,7 @@ pub(super) struct Rearranging {
     effort: Option<Effort>,
     /// Of the latest round's steps, if there has been one.
     round: Option<Progress>,
-    /// Of all rounds since there was last no need for any. One that only brings again what another has lost adds nothing.
-    all_rounds: Progress,
+    all_rounds: AllRounds,
     /// Each lender's latest [`Books::arrived_bytes`](farside_wire::control::Books::arrived_bytes).
     arrived_bytes: BTreeMap<Peer, u64>,
     /// The latest appeal has asked the other jobs to move copies.
@@ -140,6 +164,7 @@ impl Rearranging {
     pub fn start_afresh(&mut self) {
         (self.effort, self.regaining, self.failure, self.failures_for_slabs, self.rests_until) = Default::default();
         (self.failed_partings, self.parting_rests_until) = Default::default();
+        self.all_rounds.fresh_starts += 1;
     }
 
     /// A reservation needs room. What is under way already gets the time of a round.
@@ -231,7 +256,7 @@ impl Coordinator {
         let ticket = self.reservations.iter().find(|it| it.is_waiting_for_room).map(|it| it.ticket);
         let has_cause = ticket.is_some() || self.rearranging.are_slabs_waiting || !self.appealing_lenders().is_empty();
         if !has_cause {
-            self.rearranging.all_rounds = Progress::default();
+            self.rearranging.all_rounds = AllRounds::default();
         }
         let recounts: Vec<u64> = self.reservations.iter().filter(|it| it.awaits_recount).map(|it| it.ticket).collect();
         let is_due = !recounts.is_empty() || (has_cause && now >= self.rearranging.survey_at);
@@ -286,7 +311,7 @@ impl Coordinator {
         let Some(round) = this.round.as_mut().filter(|_| has_steps) else { return };
         let arrived_bytes = this.arrived_bytes.values().sum();
         round.note(arrived_bytes, now);
-        if this.all_rounds.note(arrived_bytes, now) {
+        if this.all_rounds.note_arrivals(arrived_bytes, now) {
             for reservation in self.reservations.iter_mut().filter(|it| it.is_waiting_for_room) {
                 reservation.began = now;
             }
@@ -665,6 +690,7 @@ impl Coordinator {
             self.appeal(|peer| Help::Rearrange { uses_draining_lenders, bytes: wanted_bytes[&peer] }, survey);
         }
         effort.count_round(trouble_bytes);
+        self.rearranging.all_rounds.count_round(trouble_bytes);
         self.rearranging.effort = Some(effort);
         true
     }
