@@ -190,10 +190,14 @@ pub const RULES: &[(c_long, When)] = &[
     (libc::SYS_dup2, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_dup3, When::All(&[When::InExecutable, When::ReachesShelter { argument: 1 }])),
     (libc::SYS_unshare, When::Has { argument: 0, bits: libc::CLONE_FILES }),
-    // A small child gives up its power over the job after these. No instruction is spared, as any could pass for the C library's.
-    (libc::SYS_setuid, When::IsAnotherUser),
-    (libc::SYS_setreuid, When::IsAnotherUser),
-    (libc::SYS_setresuid, When::IsAnotherUser),
+    // A small child gives up its power over the job after these. Those of local programs must not be stopped: glibc repeats
+    // the call in every thread, and aborts if a signal makes one of them fail.
+    (libc::SYS_setuid, When::All(&[When::IsAnotherUser, When::InJobsCode])),
+    (libc::SYS_setreuid, When::All(&[When::IsAnotherUser, When::InJobsCode])),
+    (libc::SYS_setresuid, When::All(&[When::IsAnotherUser, When::InJobsCode])),
+    (libc::SYS_setuid, When::All(&[When::IsAnotherUser, When::InLowMappings])),
+    (libc::SYS_setreuid, When::All(&[When::IsAnotherUser, When::InLowMappings])),
+    (libc::SYS_setresuid, When::All(&[When::IsAnotherUser, When::InLowMappings])),
     // These could take away its rights.
     (libc::SYS_seccomp, When::Always),
     (libc::SYS_prctl, When::Is { argument: 0, value: libc::PR_SET_SECCOMP }),

@@ -12,8 +12,8 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use farside_shelter::passing;
 use farside_wire::{StoredLine, control};
 use rustix::io::Errno;
-use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType};
-use rustix::process::Pid;
+use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, UCred};
+use rustix::process::{Pid, Uid};
 use serde::{Deserialize, Serialize};
 
 /// So many always fit, with all their holes and copies.
@@ -80,6 +80,8 @@ pub enum Message {
     Failed(c_int),
     /// The child has become another user. Whatever it or its descendants do from now on ends only themselves, and they get no loan.
     Estranged,
+    /// The child has become a worker. That is one of the job's processes, whichever user it becomes.
+    Grown,
     /// The child asks that its snapshot be saved. With a socket, on which `Done` says that it has been, or `Failed` why not.
     Sync,
     /// The child has every page of these lines, and will serve them itself. With a socket, on which `Done` says that they are let go.
@@ -141,6 +143,7 @@ impl Message {
             Self::Saved(ref lines) => [33, lines.start as u64, lines.end as u64],
             Self::Unneeded(fork, ref lines) => [FIRST_UNNEEDED + fork, lines.start as u64, lines.end as u64],
             Self::Estranged => [20, 0, 0],
+            Self::Grown => [21, 0, 0],
             Self::Released(fork) => [30, fork, 0],
             Self::NewHeap(heap) => [31, heap.into(), 0],
         };
@@ -149,6 +152,11 @@ impl Message {
 
     /// Fails with `EPIPE` at the end, and at nonsense. A file is missing if the receiver has no room for it.
     pub fn receive(socket: impl AsFd) -> Result<(Self, Option<OwnedFd>), Errno> {
+        Self::receive_with_user(socket).map(|(message, file, _)| (message, file))
+    }
+
+    /// Like [`Message::receive`]. At the guardian's end the kernel also names the sender's real user, or another that it could become.
+    pub fn receive_with_user(socket: impl AsFd) -> Result<(Self, Option<OwnedFd>, Option<Uid>), Errno> {
         let mut bytes = [[0; 8]; 3];
         let (received_bytes, file, sender) = receive(socket, bytes.as_flattened_mut())?;
         let [kind, first, _] = bytes.map(u64::from_ne_bytes);
@@ -162,7 +170,7 @@ impl Message {
             4 => Self::DeviceWanted,
             5 => Self::Userfault,
             6 => Self::Window,
-            7 => Self::Ready(sender),
+            7 => Self::Ready(sender.map(|it| it.pid)),
             8 => Self::Failed(first.try_into().unwrap_or(libc::EINVAL)),
             9 => Self::Done,
             10 => Self::KeepUserfault,
@@ -172,16 +180,17 @@ impl Message {
             33 if start < end => Self::Saved(start..end),
             FIRST_UNNEEDED.. if start < end => Self::Unneeded(kind - FIRST_UNNEEDED, start..end),
             20 => Self::Estranged,
+            21 => Self::Grown,
             30 => Self::Released(first),
             31 => Self::NewHeap(first.try_into().map_err(|_| Errno::PIPE)?),
             _ => return Err(Errno::PIPE),
         };
-        Ok((message, file))
+        Ok((message, file, sender.map(|it| it.uid)))
     }
 }
 
 /// Returns the message's length, its file and its sender.
-fn receive(socket: impl AsFd, into: &mut [u8]) -> Result<(usize, Option<OwnedFd>, Option<Pid>), Errno> {
+fn receive(socket: impl AsFd, into: &mut [u8]) -> Result<(usize, Option<OwnedFd>, Option<UCred>), Errno> {
     loop {
         match passing::receive_message(&socket, into, RecvFlags::empty()) {
             // A peer that has left a message unread causes one reset, which overtakes what it has sent.

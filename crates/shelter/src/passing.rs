@@ -6,9 +6,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred,
 };
-use rustix::process::Pid;
 
 /// What has come with a message.
 pub struct Received {
@@ -17,7 +16,7 @@ pub struct Received {
     /// It closes at an `exec`.
     pub file: Option<OwnedFd>,
     /// Known only on a socket that asks for credentials.
-    pub sender: Option<Pid>,
+    pub sender: Option<UCred>,
 }
 
 /// Sends a copy of `file`.
@@ -58,7 +57,7 @@ pub fn receive_message(socket: impl AsFd, into: &mut [u8], flags: RecvFlags) -> 
     let mut received = Received { bytes: message.bytes, file: None, sender: None };
     extras.drain().for_each(|extra| match extra {
         RecvAncillaryMessage::ScmRights(mut files) => received.file = files.next(),
-        RecvAncillaryMessage::ScmCredentials(credentials) => received.sender = Some(credentials.pid),
+        RecvAncillaryMessage::ScmCredentials(credentials) => received.sender = Some(credentials),
         _ => {}
     });
     Ok(received)

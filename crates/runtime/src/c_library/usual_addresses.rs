@@ -41,21 +41,41 @@ pub(crate) fn prepare() -> io::Result<()> {
 /// Searches the code. `unseen_offsets` are those that the filter lets pass. Call it before any tuned code runs.
 pub(crate) fn survey(unseen_offsets: &[usize]) -> io::Result<()> {
     let maps = std::fs::read("/proc/self/maps")?;
-    let code: Vec<_> = proc::mappings(&maps).filter_map(Code::of).collect();
-    // Their calls have stand-ins, or are the runtime's. An auditing library has another copy of the same files.
-    // SAFETY: it is not called.
-    let in_dynamic_linker = unsafe { next!(c"__tls_get_addr" as unsafe extern "C" fn()) } as usize;
-    let functions = [symbols::in_glibc(c"_exit"), in_dynamic_linker, (survey as *const ()).addr()];
-    let known: Vec<_> = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it))).collect();
-    for code in code.iter().filter(|code| known.iter().all(|known| known.path != code.path)) {
+    let has_call =
+        |piece: &[u8]| unseen_offsets.iter().any(|&offset| instructions::has_call_returning_to(piece, offset));
+    for code in programs_code(&maps) {
         // The gate stops every such call of an executable's.
         let is_unseen = !LOW_ADDRESSES.contains(&code.addresses.start) && usual_range_at(&code.addresses).is_some();
-        if is_unseen && code.search(unseen_offsets).unwrap_or(true) {
+        if is_unseen && code.search(has_call).unwrap_or(true) {
             MAY_SET_HANDLERS.get_or_init(|| code.path.display().to_string());
         }
     }
     WATCHED_STACK.get_or_init(|| main_stacks().start);
     Ok(())
+}
+
+/// Whether the program has an instruction that may change its user, at an address where a local program could have its C library.
+pub(crate) fn may_set_user_unseen() -> bool {
+    let Ok(maps) = std::fs::read("/proc/self/maps") else { return true };
+    let is_unseen =
+        |code: &Code| LOW_ADDRESSES.contains(&code.addresses.start) || usual_range_at(&code.addresses).is_some();
+    programs_code(&maps)
+        .into_iter()
+        .filter(is_unseen)
+        .any(|code| code.search(instructions::may_set_user).unwrap_or(true))
+}
+
+/// The code of all files in the list `maps`, but for the C library, the dynamic linker and the runtime.
+fn programs_code(maps: &[u8]) -> Vec<Code<'_>> {
+    let mut code: Vec<_> = proc::mappings(maps).filter_map(Code::of).collect();
+    // Their calls have stand-ins, or are the runtime's. An auditing library has another copy of the same files.
+    // SAFETY: it is not called.
+    let in_dynamic_linker = unsafe { next!(c"__tls_get_addr" as unsafe extern "C" fn()) } as usize;
+    let functions = [symbols::in_glibc(c"_exit"), in_dynamic_linker, (survey as *const ()).addr()];
+    let known = code.iter().filter(|code| functions.iter().any(|it| code.addresses.contains(it)));
+    let known_paths = Vec::from_iter(known.map(|code| code.path));
+    code.retain(|code| !known_paths.contains(&code.path));
+    code
 }
 
 /// Whether a handler might be set without a stand-in, so that no tuned loop may run.
@@ -156,20 +176,22 @@ impl<'a> Code<'a> {
         Some(Self { path: mapping.code_path()?, offset: mapping.offset, addresses: mapping.addresses })
     }
 
-    /// Whether it has a call that returns to one of these offsets in its page.
-    fn search(&self, offsets: &[usize]) -> io::Result<bool> {
+    /// Whether `is_match` holds for any of its pieces, each of which begins a page.
+    fn search(&self, is_match: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
         // This finds the program even if it has been deleted.
         let program = Path::new("/proc/self/exe");
         let file = File::open(if program.read_link().is_ok_and(|it| it == self.path) { program } else { self.path })?;
-        let (mut buffer, mut has_call) = (vec![0; PIECE_BYTES + PAGE_BYTES], false);
+        let mut buffer = vec![0; PIECE_BYTES + PAGE_BYTES];
         let bytes = usize::try_from(file.metadata()?.len().saturating_sub(self.offset)).map_err(io::Error::other)?;
         let bytes = bytes.min(self.addresses.len());
         // Pieces overlap, for the instructions that straddle their ends.
         for start in (0..bytes).step_by(PIECE_BYTES) {
             let piece = &mut buffer[..(bytes - start).min(PIECE_BYTES + PAGE_BYTES)];
             file.read_exact_at(piece, self.offset + start as u64)?;
-            has_call |= offsets.iter().any(|&offset| instructions::has_call_returning_to(piece, offset));
+            if is_match(piece) {
+                return Ok(true);
+            }
         }
-        Ok(has_call)
+        Ok(false)
     }
 }

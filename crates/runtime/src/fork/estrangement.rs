@@ -4,18 +4,47 @@
 //! itself. So an estranged child can fork only if its new user has that right.
 
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use farside_cache::Userfault;
 use farside_gate::{Call, bypass};
 use farside_launch::forks::Message;
+use rustix::thread::CapabilitySet;
 
 use super::{connection, filters};
+use crate::c_library::usual_addresses;
 
 pub(super) const REFUSAL: &str = "refused the `fork` of a forked child that has become another user, as its own child could not read far \
     memory. Let that user open /dev/userfaultfd, or fork before changing the user";
 
 static IS_ESTRANGED: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process's children could become another user without the runtime's knowledge. Known from its first served fork on.
+static MAY_GO_UNSEEN: OnceLock<bool> = OnceLock::new();
+
+/// Call it before a fork whose child the guardian will serve.
+pub(super) fn prepare() {
+    let may_go_unseen = || {
+        let may_set_user =
+            rustix::thread::capabilities(None).is_ok_and(|it| it.permitted.contains(CapabilitySet::SETUID));
+        may_set_user && usual_addresses::may_set_user_unseen()
+    };
+    if filters::may_use_aio() {
+        MAY_GO_UNSEEN.get_or_init(|| farside_shelter::privately(may_go_unseen));
+    }
+}
+
+/// Call it in a new child whose userfaultfd is parked in `socket`. Says whether it stays there.
+///
+/// The exit of a child that has put it out of reach waits for the kernel, so only one that might not do so in time does it now.
+pub(super) fn keeps_parked(socket: BorrowedFd) -> bool {
+    let may_go_unseen = MAY_GO_UNSEEN.get() == Some(&true) && filters::may_use_aio();
+    if may_go_unseen {
+        put_userfault_out_of_reach(socket);
+    }
+    !may_go_unseen
+}
 
 pub(super) fn is_estranged() -> bool {
     IS_ESTRANGED.load(Relaxed)

@@ -164,6 +164,9 @@ fn register(before: Handler, in_parent: Handler, in_child: Handler) -> io::Resul
 /// Call it once the job has started, with the socket to its guardian.
 pub(crate) fn start(socket: OwnedFd) -> io::Result<()> {
     Room::make().give_back(guardian::start(JOB.get().expect("the job has started"), socket)?.socket.as_fd());
+    for socket in connection::servers().filter_map(|(_, connection)| connection.socket()) {
+        let _ = Message::Grown.send(socket, None);
+    }
     Ok(())
 }
 
@@ -328,6 +331,9 @@ fn prepare() {
         if let (Mode::Far, Some(job)) = (Mode::get(), JOB.get()) {
             lighten(job);
             job.has_forked.fetch_or(!job.cache.forks.is_wholly_inherited(), Relaxed);
+            if job.has_forked.load(Relaxed) {
+                estrangement::prepare();
+            }
             job.cache.forks.begin_fork();
         }
         if !filters::FORBIDS_REQUESTS.load(Relaxed) {
@@ -515,6 +521,7 @@ fn connect(job: &Job, socket: OwnedFd, is_jobs_child: bool) {
         while Message::receive(&socket).is_ok() {}
         end_without_guardian()
     });
+    let is_parked = is_parked && estrangement::keeps_parked(socket.as_fd());
     farside_cache::set_inherited(false);
     Connection::to(job).set(socket, status.st_ino);
     Connection::to(job).has_parked_userfault.store(is_parked, Relaxed);

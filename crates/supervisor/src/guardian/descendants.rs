@@ -47,7 +47,17 @@ impl Guardian {
         let (socket, (userfault, is_served, is_estranged, process_id)) = (Some(socket), Default::default());
         self.descendants.insert(
             number,
-            Descendant { socket, userfault, is_served, is_estranged, process_id, process: None, memory, snapshot },
+            Descendant {
+                socket,
+                userfault,
+                is_served,
+                is_estranged,
+                first_user: None,
+                process_id,
+                process: None,
+                memory,
+                snapshot,
+            },
         );
         self.next_number += 1;
         Ok(number)
@@ -93,7 +103,14 @@ impl Guardian {
             let Some(one) = self.descendants.get_mut(&number) else { break };
             let Some(socket) = &one.socket else { break };
             let is_first = !one.snapshot.borrow().is_described;
-            match socket.with(|socket| Message::receive(socket))? {
+            let received = socket.with(|socket| Message::receive_with_user(socket))?;
+            // A child may not know of its change of user, but the kernel does.
+            let user = received.as_ref().ok().and_then(|(_, _, user)| *user);
+            if !one.is_served {
+                one.first_user = one.first_user.or(user);
+            }
+            one.is_estranged |= user.zip(one.first_user).is_some_and(|(user, first_user)| user != first_user);
+            match received.map(|(message, file, _)| (message, file)) {
                 Err(Errno::AGAIN) => break,
                 Err(_) => {
                     self.poller.remove(socket);
@@ -113,6 +130,7 @@ impl Guardian {
                 }
                 Ok((Message::Failed(error), _)) => return Err(Ending::unserved(error)),
                 Ok((Message::Estranged, _)) => one.is_estranged = true,
+                Ok((Message::Grown, _)) => one.first_user = None,
                 Ok((Message::Sync, socket)) => keep(socket).into_iter().for_each(|socket| {
                     self.begin_sync(Sync { descendant: number, socket, least_unsaved: usize::MAX }, Effort::default());
                 }),

@@ -96,6 +96,8 @@ struct Descendant {
     is_served: bool,
     /// It has become another user, or descends from one that has.
     is_estranged: bool,
+    /// The user that it was born as, until it becomes a worker.
+    first_user: Option<rustix::process::Uid>,
     process_id: Option<Pid>,
     /// Its memory may outlast it, as while another process reads that. So only this handle tells it from a stranger with its id.
     process: Option<Kept>,

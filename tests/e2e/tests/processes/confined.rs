@@ -91,6 +91,19 @@ fn a_forked_child_that_has_become_another_user_gets_no_userfaultfd_of_the_jobs()
     assert_eq!(ways.map(|way| found(&format!("grow fork {way} check seek"))), ["device 0, own 0\n"; 2]);
 }
 
+/// The gate cannot tell such an executable's instructions from those of a static program.
+#[test]
+fn a_forked_child_without_pie_that_has_become_another_user_gets_no_userfaultfd_and_cannot_end_the_job() {
+    if !rustix::process::geteuid().is_root() || farside_cache::Userfault::device().is_none() {
+        return skip("it takes root, and /dev/userfaultfd");
+    }
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("confined.c", &["-no-pie"]).stock);
+    let run = |steps: &str| cluster.run(&["--local-memory=64MiB"], &program).args(steps.split(' ')).success();
+    assert_eq!(run("grow fork nobody-by-instruction check seek"), "device 0, own 0\n");
+    run("grow fork nobody-by-instruction complain");
+    run("grow fork thread nobody fork check");
+}
+
 #[test]
 fn a_forked_child_that_has_become_another_user_forks_only_by_its_own_right() {
     if !rustix::process::geteuid().is_root() {

@@ -89,6 +89,23 @@ fn no_timer_makes_a_change_of_user_fail_with_the_runtime_nor_one_of_the_effectiv
 }
 
 #[test]
+fn no_timer_makes_a_local_steps_change_of_user_fail() {
+    if !rustix::process::geteuid().is_root() {
+        return farside_e2e::skip("only root can become another user");
+    }
+    let (cluster, folder) = (Cluster::start(3, "128MiB"), scratch());
+    let (source, program) = (root().join("tests/programs/process/new_user.c"), folder.path().join("new_user"));
+    for kind in ["-pie", "-no-pie", "-static", "-static-pie"] {
+        command("clang-22").args(["-w", "-fPIE", "-pthread", kind, "-o"]).args([&program, &source]).success();
+        for way in ["real", "real-threads"] {
+            let mut job = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
+            job.args(["-c", r#""$0" "$1"; exit"#]).arg(&program).arg(way);
+            assert_eq!(job.success(), "0 failures\n", "{kind} {way}");
+        }
+    }
+}
+
+#[test]
 fn no_timer_makes_a_static_childs_mappings_or_its_exit_fail() {
     let (cluster, folder) = (Cluster::start(3, "64MiB"), scratch());
     let (source, program) = (root().join("tests/programs/process/interrupted.c"), folder.path().join("static"));
