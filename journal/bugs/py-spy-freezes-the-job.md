@@ -1,12 +1,17 @@
-# `py-spy dump` hangs, and holds up the job until it is killed
+# `py-spy dump` hung, and held up the job until it was killed
 
-**Status:** open. `py-spy --nonblocking` works, and `farside status` shows each job's line without stopping it.
+**Status:** mended in part: the job goes on, but the tool gets no stack. `py-spy --nonblocking` works, and `farside status` shows each job's line without stopping it.
 
 - **Found by:** a test from outside, on a job whose interpreter's own pages had been evicted.
-- **How it shows:** `py-spy` prints its heading and no frame. The job stands still, and goes on rightly once `py-spy` is killed.
+- **How it showed:** `py-spy` printed its heading and no frame. The job stood still, and went on rightly once `py-spy` was killed.
 - **Cause:** it stops every thread by `ptrace`, the handlers of faults among them, and then reads by `process_vm_readv`. That call waits for its fault, where gdb's reads fail.
+- **Fix:** the agent [looks for that deadlock](../../crates/supervisor/src/agent/watch/stuck_tracers.rs): a tracer that holds one of the runtime's threads, and has slept for 2 s in one `process_vm_readv` or `process_vm_writev` on that process.
+  It writes why on the tool's standard error, and kills it. That holds for any tool, and for steps too.
+- **Test:** `a_tool_that_stops_every_thread_and_reads_evicted_memory_does_not_freeze_the_job`; it hangs without the fix. `tests/bugs/py-spy-freezes-the-job` still demands the stack, and is expected to fail.
+- **Cost:** the agent reads one more file of `/proc` at each look at a process.
+- **What is left:** the tool prints no stack. And the agent can neither inspect nor kill another user's tool, as under `sudo`, nor inspect a stranger under Yama. The job then stands still as before.
 
-Every cure that we weighed puts a right answer at risk for the sake of a tool that has a switch:
+Every way that we weighed to give the tool its bytes puts a right answer at risk, for the sake of a tool that has a switch. None was built:
 
 | Cure | Why not |
 |---|---|
@@ -14,3 +19,6 @@ Every cure that we weighed puts a right answer at risk for the sake of a tool th
 | The agent maps the page from a lender | The cache would not know of it. Nothing can take it away again before the tracer lets the threads go, and a tuned loop's drain would then leave it stale |
 | The agent fails the fault, by `UFFDIO_POISON` | The job would go on, but `py-spy` would still print nothing. A thread that is let go before the poison is removed dies of `SIGBUS` |
 | Keep the interpreter's small objects local | Frames, code objects and names lie among a script's own objects, which may be most of the heap |
+| Such a handler only while an outsider reads, started at its first fault | It would cost a plain job nothing, and `py-spy` does read before it stops anything. But those reads need not fault, the child of a `vfork` looks like an outsider, and the lock is still in the way. A clean-up that killed it inside a lock would hang the job |
+| Make the handlers untraceable | gdb and others take a refused thread for a failure |
+| Take the poison or the agent's page away from outside | By our reading of the kernel, no call does: `UFFDIO_MOVE` serves only the caller's own memory, and `process_madvise` cannot discard another's |

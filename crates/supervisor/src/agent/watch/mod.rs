@@ -11,6 +11,7 @@ mod pulses;
 mod python;
 mod stacks;
 pub mod stopping;
+mod stuck_tracers;
 mod thrashing;
 mod threads;
 pub mod tracing;
@@ -239,13 +240,19 @@ impl Watch {
     }
 }
 
-/// Helps a process to stop, until it has exited.
+/// Helps a process to stop, and frees it from a tracer that is stuck, until it has exited.
 fn trace_when_needed(pid: u32, hold: &Receiver<Hold>) {
     let mut stops = stopping::Stops::new(pid);
+    let mut tracers = stuck_tracers::StuckTracers::default();
     loop {
         match hold.recv_timeout(STOP_PERIOD) {
             Ok(hold) => return holding::hold(pid, &hold),
-            Err(RecvTimeoutError::Timeout) => stops.look(),
+            Err(RecvTimeoutError::Timeout) => {
+                stops.look();
+                if let Some(witness) = stops.witness() {
+                    tracers.look(pid, witness);
+                }
+            }
             Err(RecvTimeoutError::Disconnected) => return,
         }
     }

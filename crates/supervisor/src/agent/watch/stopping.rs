@@ -30,6 +30,11 @@ impl Stops {
         Self { pid, witness: None, was_stopped: false, next_try: Instant::now() }
     }
 
+    /// One of the runtime's threads, as of the last look.
+    pub fn witness(&self) -> Option<c_int> {
+        self.witness
+    }
+
     /// Call it a few times a second.
     pub fn look(&mut self) {
         let pid = self.pid;
