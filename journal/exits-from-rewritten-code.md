@@ -79,7 +79,7 @@ nor [loads](bugs/fault-handler-changes-loaded-values.md).
 
 | Which programs run without buffers | |
 |---|---|
-| **All that have such a handler, other than that of Rust's standard library** | Chosen. Crash reporters pay too: unbuffered, 20,480 random stores and a sweep took 9 s, against 0.2 s for 16,384 buffered. |
+| **All that have such a handler, other than that of Rust's standard library** | Chosen, though [crash reporters are now spared](crash-reporters-keep-their-buffers.md). They paid too: unbuffered, 20,480 random stores and a sweep took 9 s, against 0.2 s for 16,384 buffered. |
 | Those whose loops touch memory that might fault | It would spare few: that is any mapped input file, and any division. |
 | None: the pass records progress at each store | It would stop appends from being vectorised, and every kind of buffer would need a drain that leaves it usable. Not built. |
 | Threads that have called `setjmp` or `getcontext`, if there is such a handler; and all threads after a first fault | Our first choice. The handler of that first fault [read old values](bugs/fault-handler-reads-old-values.md). |

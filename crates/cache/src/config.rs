@@ -6,6 +6,9 @@ use farside_store::{StoredLine, Unreachable};
 
 use crate::sys::Userfault;
 
+/// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
+pub(crate) const SPARSE_SLOTS: usize = 8192;
+
 /// The least budget in which a process, its sockets and a few lines fit.
 pub const MIN_BUDGET_BYTES: usize = 48 << 20;
 
@@ -16,6 +19,8 @@ pub struct Config {
     pub budget_bytes: usize,
     /// The most to which that can be raised later.
     pub max_budget_bytes: usize,
+    /// The frames' addresses have room for this many beyond the budget, of which each holds only a few pages.
+    pub sparse_slots: usize,
     /// Its part of the far range. A forked child has inherited the addresses below.
     pub addresses: std::ops::Range<usize>,
     /// Whether `prefetch` and the fallback's read-ahead fetch anything.
@@ -96,6 +101,7 @@ impl Config {
         Self {
             budget_bytes,
             max_budget_bytes: budget_bytes,
+            sparse_slots: SPARSE_SLOTS,
             addresses: farside_abi::FAR_RANGE,
             prefetch: true,
             hints: true,
@@ -148,6 +154,17 @@ pub enum StartError {
          not set vm.overcommit_memory to 2"
     )]
     NoAddresses(io::Error),
+    /// The hard limit on memory leaves no room for the runtime's addresses.
+    #[error(
+        "the hard `ulimit -v` or `-d` is {} MiB, and a job needs at least {} MiB. Raise it",
+        .limit_bytes >> 20, .least_bytes >> 20
+    )]
+    LowLimit {
+        /// What it is.
+        limit_bytes: u64,
+        /// What would do.
+        least_bytes: usize,
+    },
     /// The sockets that must always be there could not be set aside.
     #[error(transparent)]
     TooFewDescriptors(#[from] farside_store::TooFewDescriptors),

@@ -38,6 +38,7 @@
 //! - The thread that wants a line does the work. Other threads only serve faults and tidy up.
 
 mod address;
+mod address_plan;
 mod budget;
 mod config;
 mod eviction;
@@ -62,6 +63,7 @@ pub use farside_store::lanes::{Lane, LaneGuard, Ticket, most_lanes};
 pub use farside_store::{Class, Gather, Holders, LANE_WRITE_BYTES, Op, Refused, Slab, Store, Unreachable};
 
 pub use address::{PAGE_BYTES, PageSet};
+pub use address_plan::AddressPlan;
 pub use budget::footprint::{least_budget_beside, socket_share};
 pub use config::{Config, ForkHooks, MIN_BUDGET_BYTES, Share, Standing, StartError, check};
 pub use eviction::failures::SyncError;

@@ -89,9 +89,11 @@ pub fn raise_descriptor_limit() -> u64 {
 pub fn check_addresses() -> Result<(), farside_cache::StartError> {
     use rustix::mm::{MapFlags, ProtFlags};
     let limits = [Resource::As, Resource::Data].map(|resource| (resource, getrlimit(resource)));
+    let hard_limit = limits.iter().filter_map(|(_, limit)| limit.maximum).min();
+    let plan = hard_limit.map_or(Ok(farside_cache::AddressPlan::UNLIMITED), farside_cache::AddressPlan::under)?;
     limits.iter().for_each(|&(resource, limit)| _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit }));
     // The runtime's tables and its own heap take less than the sixteenth.
-    let (bytes, flags) = (farside_abi::FAR_RANGE.len() / 16 * 17, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    let (bytes, flags) = (plan.far.len() / 16 * 17, MapFlags::PRIVATE | MapFlags::NORESERVE);
     // SAFETY: it replaces nothing, and nobody uses it.
     let tried = unsafe {
         rustix::mm::mmap_anonymous(std::ptr::null_mut(), bytes, ProtFlags::READ | ProtFlags::WRITE, flags)

@@ -21,8 +21,8 @@ use crate::tracee::{Context, Tracee};
 use crate::unseen::Unseen;
 use crate::{CHILDRENS_SIGNAL, Call, Verdict, bypass};
 
-/// The runtime reserves more than this for its local heap alone.
-const MIN_RUNTIME_ADDRESS_BYTES: usize = 16 << 30;
+/// The runtime reserves more than this, even under the lowest hard limit.
+const MIN_RUNTIME_ADDRESS_BYTES: usize = 512 << 20;
 /// Only the pages that are touched take memory.
 const STACK_BYTES: usize = 512 << 10;
 /// The stack goes here if it can. The kernel might choose the very addresses to which the call moves a mapping.

@@ -86,6 +86,7 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
 /// Gives the process that `farside run` became its heap at once.
 fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
     job::check_addresses()?;
+    limits::adopt_ceiling()?;
     descriptors::open_shelter();
     let admission = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
     let (job_state, filters) = (admission.job_state, sandboxes::count_filters());
@@ -111,6 +112,7 @@ fn ask_to_begin(call: &farside_launch::Call) -> Option<Welcome> {
         farside_gate::announce_local_program();
         return None;
     };
+    limits::adopt_jobs_ceiling(welcome.job_state.gatekeeper.load(SeqCst));
     is_unconfined(welcome.job_state).then_some(welcome)
 }
 
@@ -145,7 +147,7 @@ fn is_traced() -> bool {
 /// What every program of a job needs before it has a heap.
 fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result<(), Box<dyn Error>> {
     sandboxes::do_without_calls(job_state.forbidden_calls.load(SeqCst));
-    local_heap::start()?;
+    local_heap::start(limits::plan().local_heap_bytes)?;
     // This makes the standard library take its key for threads, before the program can have used them all up.
     drop(std::thread::current());
     crate::c_library::imitated::find();
@@ -197,8 +199,8 @@ fn start_step(invitation: &'static Invitation) {
 
 /// Gives a forked child a heap of its own, at the addresses that its `parent` had never used. One with other threads stays local.
 fn start_worker(parent: &'static Job) {
-    let addresses = parent.cache.space.untouched();
-    let may_start = addresses.len() >= farside_abi::FAR_RANGE.len() / 8 && pthread::all_threads() == Some(1);
+    let addresses = parent.untouched_addresses();
+    let may_start = addresses.len() >= limits::plan().far.len() / 8 && pthread::all_threads() == Some(1);
     let start = |admission: Admission| {
         farside_shelter::begin_anew();
         // SAFETY: nothing of the program's has ever been there.
@@ -224,6 +226,7 @@ fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<
     let _signals = farside_cache::SignalMask::block();
     let can_be_far = dormancy::job_state().is_some_and(is_unconfined)
         && children::has_addresses()
+        && job::has_addresses_for_a_cache()
         && children::can_have_threads()
         && descriptors::has_room_for_shelter()
         && farside_cache::check(farside_cache::MIN_BUDGET_BYTES).is_ok();

@@ -2,7 +2,7 @@
 //!
 //! A [fault](crate::faults) interrupts a loop where its buffers can be neither drained nor revalidated. Its handler may read
 //! anything, change anything, or never come back. So a program that has ever set such a handler reaches far memory only in
-//! place, or through the shared cache. So does one that a debugger has attached to.
+//! place, or through the shared cache. So does one that a debugger has attached to. The runtime leaves out the handlers that only report a crash.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};

@@ -5,7 +5,7 @@
 //! leaves another way, the thread's next call finds itself outside the handler's stack, and gives the nest up.
 //!
 //! That loses nothing, the handler sees the loop's stores, and the loop sees the handler's, since a program that has such a
-//! handler [buffers nothing](crate::buffer_policy).
+//! handler [buffers nothing](crate::buffer_policy), unless that keeps off the heap and does not leave by a jump.
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -26,9 +26,6 @@ use crate::config::{Config, Standing};
 use crate::stats::{Peaks, Usage};
 use crate::sys::{self, Lock, Region};
 
-/// A split line's write-back takes a whole slot for a few pages. Eviction has at most half this many in flight.
-pub(crate) const SPARSE_SLOTS: usize = 8192;
-
 /// Two aligned MiB of addresses that the program does not know, and the memory that is there.
 #[derive(Debug)]
 #[must_use = "a frame must go back to the budget"]
@@ -146,7 +143,7 @@ impl Drop for Taken<'_> {
 impl Budget {
     pub fn new(config: &'static Config) -> io::Result<Self> {
         let budget_bytes = config.max_budget_bytes.min(FAR_BYTES);
-        let region = Region::aligned((budget_bytes / LINE_BYTES + SPARSE_SLOTS) * LINE_BYTES)?.for_frames()?;
+        let region = Region::aligned((budget_bytes / LINE_BYTES + config.sparse_slots) * LINE_BYTES)?.for_frames()?;
         Ok(Self {
             ledger: Box::new(Lock::new(Ledger { slots: Slots::new(region.range()), ..Ledger::default() })),
             counts: Box::default(),

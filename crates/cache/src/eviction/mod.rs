@@ -27,7 +27,7 @@ use farside_store::{Class, LANE_WRITE_BYTES, Op, Unreachable};
 use crate::address::{LINE_PAGES, LineId, PAGE_BYTES, PageSet, narrow, page_range};
 use crate::budget::crowding::PATIENCE_NS;
 use crate::budget::footprint::most_split_lines;
-use crate::budget::{Attempts, Budget, Frame, SPARSE_SLOTS};
+use crate::budget::{Attempts, Budget, Frame};
 use crate::config::Config;
 use crate::eviction::failures::{ARE_OWN_WRITES_OPTIONAL, Failures};
 use crate::eviction::parking::Parked;
@@ -227,7 +227,7 @@ impl Evictor {
 
     /// What a cache without pacing does when it runs out of clean lines.
     fn clean_everything(&'static self) {
-        for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(SPARSE_SLOTS / 2) {
+        for id in self.budget.lines(&[Rank::Ordinary, Rank::Split]).into_iter().take(self.config.sparse_slots / 2) {
             if self.lanes.own().write_back_bytes() < self.budget.capacity_bytes() {
                 let is_dirty = |line: &LineGuard| matches!(line.state(), State::Dirty | State::DirtyPages);
                 self.evict_pages(id, Leaving::Needed, |line| {
@@ -263,7 +263,7 @@ impl Evictor {
 
     /// A split line's write-back needs a page table too, in its slot.
     fn most_split_writes(&self) -> usize {
-        (most_split_lines(self.budget.total_bytes()) / 4).min(SPARSE_SLOTS / 2)
+        (most_split_lines(self.budget.total_bytes()) / 4).min(self.config.sparse_slots / 2)
     }
 
     fn is_lane_full(&self) -> bool {
@@ -358,7 +358,8 @@ impl Evictor {
         let mut line = self.lines.line(id);
         let (was_whole, was_writing) = (matches!(line.state(), State::Clean | State::Dirty), line.machine().is_writing);
         // Not every caller heeds the window, and a lender may be slow to answer.
-        let lacks_slots = line.state() == State::DirtyPages && self.budget.split_writes() >= SPARSE_SLOTS / 2;
+        let lacks_slots =
+            line.state() == State::DirtyPages && self.budget.split_writes() >= self.config.sparse_slots / 2;
         if lacks_slots || !choose(&mut line).is_some_and(|pages| line.evict(pages)) {
             return false;
         }

@@ -191,7 +191,8 @@ impl Forks {
         let unsaved = lines.filter(|id| !is_saved(id) || restrictions.is_ceded(*id));
         let mut start = FAR_RANGE.start;
         for gap in unsaved.map(LineId::range).chain(std::iter::once(FAR_RANGE.end..FAR_RANGE.end)) {
-            let run = std::mem::replace(&mut start, gap.end).max(self.config.addresses.start)..gap.start;
+            let run =
+                crate::address::overlap(&(std::mem::replace(&mut start, gap.end)..gap.start), &self.config.addresses);
             if !run.is_empty() {
                 visit(run);
             }

@@ -34,7 +34,9 @@ const LEAST_WASTE_BYTES: usize = 16 << 20;
 /// An object costs a slab, a round trip, and a claim in every loop that meets it. Beyond this many, a planned site's block is
 /// one only if it is more than one part in this many of the heap.
 const MANY_OBJECTS: usize = 4096;
-/// The general arena has this fraction of the far addresses, and each site's arena the next.
+/// Under a hard limit the far addresses are fewer than this, and the general arena has half of them. Large blocks may use it too.
+const SCARCE_ADDRESS_BYTES: usize = 1 << 40;
+/// Otherwise the general arena has this fraction of the far addresses, and each site's arena the next.
 const GENERAL_ARENA_DIVISOR: usize = 8;
 const SITE_ARENA_DIVISOR: usize = 128;
 /// But so many of the costliest sites share as much as the general arena has. Each may hold all of a large heap, and blocks that
@@ -117,8 +119,8 @@ impl<B: Backing> Heap<B> {
     pub fn new(config: Config, backing: B) -> io::Result<Self> {
         assert!(config.pool.end == config.far.start && config.pool.start.is_multiple_of(GRANULE_BYTES));
         let far_bytes = config.far.len();
-        let general =
-            reserve(&backing, far_bytes / GENERAL_ARENA_DIVISOR, Site::UNPLANNED).map_err(io::Error::other)?;
+        let divisor = if far_bytes < SCARCE_ADDRESS_BYTES { 2 } else { GENERAL_ARENA_DIVISOR };
+        let general = reserve(&backing, far_bytes / divisor, Site::UNPLANNED).map_err(io::Error::other)?;
         Ok(Self {
             ground: Ground {
                 backing,
@@ -311,7 +313,12 @@ impl<B: Backing> Heap<B> {
         self.retrying(|| match Class::aligned(request.bytes, request.align_bytes) {
             Some(class) => self.allocate_slot(cache, class, request),
             None if self.is_object(request.tag, request.bytes.max(request.align_bytes)) => {
-                self.allocate_object(request)
+                match self.allocate_object(request) {
+                    Err(why @ Exhausted::Other(_)) if self.far_bytes < SCARCE_ADDRESS_BYTES => {
+                        self.allocate_run(None, request).or(Err(why))
+                    }
+                    object => object,
+                }
             }
             None => self.allocate_run(self.preferred(request.tag), request),
         })
@@ -519,6 +526,7 @@ fn waste_bytes(bytes: usize) -> usize {
 }
 
 fn reserve(backing: &impl Backing, bytes: usize, site: Site) -> Result<Range<usize>, Exhausted> {
+    let bytes = bytes.next_multiple_of(LINE_BYTES);
     let start = backing.create(ObjectRequest { bytes, align_bytes: LINE_BYTES, purpose: Purpose::Arena, site })?;
     Ok(start..start + bytes)
 }

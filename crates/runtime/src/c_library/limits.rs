@@ -4,6 +4,9 @@
 //! program's by that much. Its hard limits are [`LIFTED`], and so are the soft ones while a runtime starts. The next program's
 //! runtime knows them by that. A program that will have no runtime is given the true ones.
 //!
+//! A hard limit that the job has begun with cannot be lifted. It is a *ceiling*, under which the runtime reserves [less](AddressPlan). Both
+//! of the kernel's limits then stay at the ceiling, and the program's own are only noted. They bound its far heap.
+//!
 //! Limits that are set for another process with a runtime are lifted too. They bound only its far heap, until its next `exec`.
 //!
 //! That process may be changing them too, or be about to lose its runtime, and neither can wait for the other, which may be stopped.
@@ -13,8 +16,10 @@
 
 use std::ffi::{CStr, c_int};
 use std::path::Path;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use farside_cache::{AddressPlan, StartError};
 use farside_gate::limits::{LIFTED, VAST, is_lifted};
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
@@ -29,10 +34,22 @@ type Limits = [u64; 2];
 const SLACK_BYTES: u64 = 64 << 20;
 
 /// A limit on memory, the line of `/proc/self/status` that it applies to, and the runtime's part of that.
-struct Shifted(Resource, &'static str, AtomicU64);
+struct Shifted {
+    resource: Resource,
+    status_key: &'static str,
+    shift_bytes: AtomicU64,
+    ceiling: OnceLock<Ceiling>,
+}
 
-static SHIFTED: [Shifted; 2] =
-    [Shifted(RLIMIT_AS, "VmSize:", AtomicU64::new(0)), Shifted(RLIMIT_DATA, "VmData:", AtomicU64::new(0))];
+struct Ceiling {
+    bytes: u64,
+    /// The program's own limits.
+    programs: [AtomicU64; 2],
+}
+
+static SHIFTED: [Shifted; 2] = [Shifted::new(RLIMIT_AS, "VmSize:"), Shifted::new(RLIMIT_DATA, "VmData:")];
+/// Unless there is no ceiling.
+static PLAN: OnceLock<AddressPlan> = OnceLock::new();
 /// Whether this process has set or inherited any. If not, a filter might forbid the calls for them.
 static ARE_SET: AtomicBool = AtomicBool::new(false);
 
@@ -46,14 +63,67 @@ pub(crate) fn most_bytes() -> Option<u64> {
 
 /// Another process may have set it.
 pub(crate) fn most_bytes_now() -> Option<u64> {
-    let soft = |limit: &Shifted| Some(limit.as_the_programs(exchange(limit.0, None).ok()?)[0]);
+    let soft = |limit: &Shifted| Some(limit.as_the_programs(exchange(limit.resource, None).ok()?)[0]);
     SHIFTED.iter().filter_map(soft).min().or(most_bytes()).filter(|&bytes| bytes != RLIM_INFINITY)
 }
 
+/// What this process reserves.
+pub(crate) fn plan() -> &'static AddressPlan {
+    PLAN.get().unwrap_or(&AddressPlan::UNLIMITED)
+}
+
+pub(crate) fn has_ceiling() -> bool {
+    PLAN.get().is_some()
+}
+
+/// Whether the ceiling also counts the addresses that are only reserved.
+pub(crate) fn limits_addresses() -> bool {
+    SHIFTED.iter().any(|limit| limit.resource == RLIMIT_AS && limit.ceiling.get().is_some())
+}
+
+/// The lower of the kernel's hard limits for `process`, unless both are lifted or infinite.
+fn true_hard_limit(process: usize) -> Option<u64> {
+    let limits = SHIFTED.iter().filter_map(|limit| exchange_with(process, limit.resource, None).ok());
+    limits.map(|[_, hard]| hard).filter(|&hard| hard < VAST).min()
+}
+
+/// Takes the hard limits that this program has begun with for its ceiling. Call it before anything is reserved.
+pub(crate) fn adopt_ceiling() -> Result<(), StartError> {
+    let Some(bytes) = true_hard_limit(0) else { return Ok(()) };
+    let plan = AddressPlan::under(bytes)?;
+    PLAN.get_or_init(|| plan);
+    for limit in &SHIFTED {
+        if let Ok([soft, hard @ ..VAST]) = exchange(limit.resource, None) {
+            limit.ceiling.get_or_init(|| Ceiling { bytes: hard, programs: [soft, hard].map(AtomicU64::new) });
+        }
+    }
+    Ok(())
+}
+
+/// Like [`adopt_ceiling`], for a step. If its limit is lower than the whole job's, which the `gatekeeper` has too, it is left all of that.
+pub(crate) fn adopt_jobs_ceiling(gatekeeper: i32) {
+    let jobs = || usize::try_from(gatekeeper).ok().filter(|&id| id > 0).and_then(true_hard_limit);
+    if true_hard_limit(0).is_some_and(|own| jobs().is_some_and(|jobs| own >= jobs)) {
+        let _ = adopt_ceiling();
+    }
+}
+
 impl Shifted {
+    const fn new(resource: Resource, status_key: &'static str) -> Self {
+        Self { resource, status_key, shift_bytes: AtomicU64::new(0), ceiling: OnceLock::new() }
+    }
+
     fn as_the_programs(&self, [soft, hard]: Limits) -> Limits {
+        if let Some(Ceiling { bytes, programs }) = self.ceiling.get() {
+            // Others are true ones, which have been set from outside or for an `exec`.
+            return if [soft, hard] == [*bytes; 2] {
+                programs.each_ref().map(|it| it.load(Relaxed))
+            } else {
+                [soft, hard]
+            };
+        }
         let less = |limit: u64, shift| limit.checked_sub(shift).filter(|&rest| rest < VAST);
-        let soft = less(soft, LIFTED).or(less(soft, self.2.load(Relaxed))).unwrap_or(soft);
+        let soft = less(soft, LIFTED).or(less(soft, self.shift_bytes.load(Relaxed))).unwrap_or(soft);
         [soft, less(hard, LIFTED).unwrap_or(hard)]
     }
 
@@ -61,7 +131,7 @@ impl Shifted {
     ///
     /// Another process may set them meanwhile, and its limits then win.
     fn rewrite(&self, encode: impl Fn(Limits, u64) -> Limits) -> u64 {
-        let Ok(mut kernels) = exchange(self.0, None) else { return RLIM_INFINITY };
+        let Ok(mut kernels) = exchange(self.resource, None) else { return RLIM_INFINITY };
         let mut programs = self.as_the_programs(kernels);
         loop {
             let new = encode(programs, kernels[1]);
@@ -69,9 +139,9 @@ impl Shifted {
                 return programs[0];
             }
             // `found` is what the kernel had just before the attempt, and `now` what it has after.
-            let (found, now) = match exchange(self.0, Some(new)) {
+            let (found, now) = match exchange(self.resource, Some(new)) {
                 Ok(old) => (old, new),
-                Err(_) => exchange(self.0, None).map_or((kernels, kernels), |unchanged| (unchanged, unchanged)),
+                Err(_) => exchange(self.resource, None).map_or((kernels, kernels), |unchanged| (unchanged, unchanged)),
             };
             if found == kernels {
                 return programs[0];
@@ -82,7 +152,30 @@ impl Shifted {
 
     /// Makes the kernel's soft limit so much higher than the program's, which it returns.
     fn shift_by(&self, bytes: u64) -> u64 {
-        self.rewrite(|[soft, _], hard| [more(soft, bytes).min(hard), hard])
+        match self.ceiling.get() {
+            Some(_) => self.rewrite(|_, hard| [hard, hard]),
+            None => self.rewrite(|[soft, _], hard| [more(soft, bytes).min(hard), hard]),
+        }
+    }
+
+    /// Gives the program these limits, and returns its old ones. The child of a `vfork` has no memory of its own to note them in.
+    fn set(&self, [soft, hard]: Limits, has_own_memory: bool) -> Result<Limits, c_int> {
+        let Some(ceiling) = self.ceiling.get() else {
+            let shifted = [more(soft, self.shift_bytes.load(Relaxed)), more(hard, LIFTED)];
+            return exchange(self.resource, Some(shifted)).map(|old| self.as_the_programs(old));
+        };
+        let kernels = exchange(self.resource, None)?;
+        let old = self.as_the_programs(kernels);
+        if !has_own_memory || kernels[1] != ceiling.bytes || hard > ceiling.bytes {
+            return exchange(self.resource, Some([soft, hard])).map(|_| old);
+        }
+        if hard > old[1] {
+            return Err(libc::EPERM);
+        }
+        for (noted, limit) in ceiling.programs.iter().zip([soft, hard]) {
+            noted.store(limit, Relaxed);
+        }
+        Ok(old)
     }
 }
 
@@ -134,26 +227,25 @@ fn lift() {
 
 /// Returns the lower of the program's soft limits.
 fn lower() -> u64 {
-    SHIFTED.iter().map(|limit| limit.shift_by(limit.2.load(Relaxed))).fold(RLIM_INFINITY, u64::min)
+    SHIFTED.iter().map(|limit| limit.shift_by(limit.shift_bytes.load(Relaxed))).fold(RLIM_INFINITY, u64::min)
 }
 
 /// Whether the hard limits let a runtime start. A supervisor may have set true ones just after this program's `exec`.
 pub(crate) fn allow_a_start() -> bool {
-    SHIFTED
-        .iter()
-        .all(|limit| !exchange(limit.0, None).is_ok_and(|[_, hard]| hard < farside_abi::FAR_RANGE.len() as u64))
+    let least_bytes = |limit: &Shifted| limit.ceiling.get().map_or(farside_abi::FAR_RANGE.len() as u64, |it| it.bytes);
+    SHIFTED.iter().all(|limit| !exchange(limit.resource, None).is_ok_and(|[_, hard]| hard < least_bytes(limit)))
 }
 
 /// Starts a runtime, and leaves out of the limits what that maps.
 pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
     let measure = || {
         let status = crate::c_library::glibc::read_text(c"/proc/self/status");
-        SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.1).unwrap_or(0))
+        SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.status_key).unwrap_or(0))
     };
     lift();
     let (before, result) = (measure(), start());
     for ((limit, before), after) in SHIFTED.iter().zip(before).zip(farside_shelter::privately(measure)) {
-        limit.2.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
+        limit.shift_bytes.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
     }
     MAX_BYTES.store(lower(), Relaxed);
     ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
@@ -163,12 +255,22 @@ pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
 /// Makes the `exec` of a program that will have the runtime.
 pub(crate) fn around_exec<T>(exec: impl FnOnce() -> T) -> T {
     farside_shelter::restore_file_limit();
-    if ARE_SET.load(Relaxed) { (lift(), exec(), lower()).1 } else { exec() }
+    if !ARE_SET.load(Relaxed) {
+        return exec();
+    }
+    for limit in &SHIFTED {
+        match limit.ceiling.get() {
+            // The next runtime learns the soft one so, and needs the whole ceiling.
+            Some(_) => limit.rewrite(|[soft, _], hard| [soft, hard]),
+            None => limit.shift_by(LIFTED),
+        };
+    }
+    (exec(), lower()).0
 }
 
 /// Call it before an `exec` that the program makes by itself, and whose outcome is unknown here.
 pub(crate) fn before_bare_exec(may_ask: bool, may_succeed: impl FnOnce() -> bool) {
-    let is_shifted = |limit: &Shifted| exchange(limit.0, None).is_ok_and(|it| limit.as_the_programs(it) != it);
+    let is_shifted = |limit: &Shifted| exchange(limit.resource, None).is_ok_and(|it| limit.as_the_programs(it) != it);
     if (may_ask || ARE_SET.load(Relaxed)) && SHIFTED.iter().any(is_shifted) && may_succeed() {
         make_true();
     }
@@ -189,7 +291,10 @@ pub(crate) fn around_stock_exec(may_ask: bool, may_succeed: impl FnOnce() -> boo
     exec();
     drop(notice);
     for limit in &SHIFTED {
-        limit.rewrite(|[soft, hard], _| [more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]);
+        match limit.ceiling.get() {
+            Some(_) => limit.shift_by(0),
+            None => limit.rewrite(|[soft, hard], _| [more(soft, limit.shift_bytes.load(Relaxed)), more(hard, LIFTED)]),
+        };
     }
 }
 
@@ -204,7 +309,7 @@ pub(crate) fn make_true() {
 fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Limits, c_int> {
     let folder = format!("/proc/{process}");
     let keeps_runtime = || !ExecNotice::is_shown_by(folder.as_ref()) && has_far_addresses(folder.as_ref());
-    if !keeps_runtime() {
+    if has_ceiling() || !keeps_runtime() {
         return exchange_with(process, resource, Some(new));
     }
     let old = exchange_with(process, resource, Some(new.map(|limit| more(limit, LIFTED))));
@@ -242,7 +347,7 @@ fn arguments(call: &Call) -> Option<(Resource, usize, usize)> {
 }
 
 fn as_the_programs(resource: Resource, kernels: Limits) -> Limits {
-    let limit = SHIFTED.iter().find(|limit| limit.0 == resource);
+    let limit = SHIFTED.iter().find(|limit| limit.resource == resource);
     limit.map_or_else(|| farside_shelter::as_the_programs(kernels), |limit| limit.as_the_programs(kernels))
 }
 
@@ -283,14 +388,14 @@ impl Change {
 
     /// `has_own_memory` is false in the child of a `vfork`. The error is an `errno`.
     pub(crate) fn make(&self, has_own_memory: bool) -> Result<usize, c_int> {
-        let Self { resource, new: [soft, hard], old_address, process } = *self;
-        let old = match SHIFTED.iter().find(|limit| limit.0 == resource) {
+        let Self { resource, old_address, process, .. } = *self;
+        let old = match SHIFTED.iter().find(|limit| limit.resource == resource) {
             Some(_) if process != 0 => as_anothers(resource, set_for_another(process, resource, self.new)?),
             Some(limit) => {
-                let old = exchange(resource, Some([more(soft, limit.2.load(Relaxed)), more(hard, LIFTED)]))?;
+                let old = limit.set(self.new, has_own_memory)?;
                 ARE_SET.store(true, Relaxed);
                 has_own_memory.then(|| MAX_BYTES.store(lower(), Relaxed));
-                limit.as_the_programs(old)
+                old
             }
             None => farside_shelter::change_file_limit(|| exchange(resource, Some(self.new)))?,
         };

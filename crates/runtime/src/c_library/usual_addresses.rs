@@ -19,7 +19,7 @@ use farside_gate::{Call, LOW_ADDRESSES, Verdict, bypass, instructions, main_stac
 use farside_shelter::proc::{self, Mapping};
 
 use crate::c_library::glibc::{next, read_text, say};
-use crate::c_library::symbols;
+use crate::c_library::{limits, symbols};
 use crate::state::thread::Thread;
 
 /// Code is read from its file in such pieces. Touching it in memory would count against the budget.
@@ -35,7 +35,12 @@ static HAS_PLACED_CODE: AtomicBool = AtomicBool::new(false);
 
 /// Reserves the range. Call it before the program runs.
 pub(crate) fn prepare() -> io::Result<()> {
-    mapping_area()?.map_or(Ok(()), |usual| reserve(&usual))
+    let Some(usual) = mapping_area()? else { return Ok(()) };
+    if limits::limits_addresses() {
+        MAY_SET_HANDLERS.get_or_init(|| "under a hard `ulimit -v`, any library that it loads later".into());
+        return Ok(());
+    }
+    reserve(&usual)
 }
 
 /// Searches the code. `unseen_offsets` are those that the filter lets pass. Call it before any tuned code runs.

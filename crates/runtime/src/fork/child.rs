@@ -65,7 +65,10 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
         }
     };
     // The child has inherited all of a ceded line, which may not even be anonymous memory.
-    let own = cache.restrictions.unceded_ranges().map(|range| range.start.max(cache.addresses().start)..range.end);
+    let own = cache
+        .restrictions
+        .unceded_ranges()
+        .map(|range| range.start.max(cache.addresses().start)..range.end.min(cache.addresses().end));
     own.filter(|range| !range.is_empty()).for_each(|range| say(Mapping::Inherited, range));
     cache.forks.visit_adopted_lines(|range| say(Mapping::Inherited, range));
     cache.forks.unmap_premature_pages(!super::IS_DIVERTED.load(Relaxed), |pages| say(Mapping::Premature, pages));

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
-use farside_abi::{FAR_BASE, FAR_RANGE};
+use farside_abi::FAR_BASE;
 use farside_cache::MAX_POOL_BYTES;
 use farside_gate::{Call, bypass};
 use farside_launch::{Invitation, SharedJobState, Welcome};
@@ -15,6 +15,7 @@ use rustix::thread::{CpuSet, futex, sched_getaffinity, sched_setaffinity};
 
 use super::JOB;
 use crate::c_library::glibc::read_text;
+use crate::c_library::limits;
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 
@@ -47,7 +48,7 @@ pub(crate) fn begin(
     start: fn(&'static Invitation),
     is_only_thread: fn() -> bool,
 ) -> std::io::Result<()> {
-    reserve(&FAR_RANGE, libc::MADV_DONTDUMP)?;
+    reserve(&limits::plan().far, libc::MADV_DONTDUMP)?;
     // The other advice keeps the two mappings apart. The gatekeeper knows a dormant process by this one.
     reserve(&POOL, libc::MADV_RANDOM)?;
     HAS_RESERVATION.store(true, SeqCst);
@@ -77,7 +78,7 @@ pub(crate) fn has_whole_reservation() -> bool {
             .any(|it| it.addresses.start <= range.start && range.end <= it.addresses.end && !it.rights.contains('w'))
     };
     let list = HAS_RESERVATION.load(SeqCst).then(|| read_text(c"/proc/thread-self/maps"));
-    list.is_some_and(|list| is_whole(&list, POOL) && is_whole(&list, FAR_RANGE))
+    list.is_some_and(|list| is_whole(&list, POOL) && is_whole(&list, limits::plan().far.clone()))
 }
 
 /// If the reservation is still there, this process stays local. The gatekeeper is told, so that its bare mappings need not be handed back.
@@ -92,7 +93,7 @@ fn settle_locally() {
 pub(crate) fn release_addresses() {
     if HAS_RESERVATION.swap(false, SeqCst) {
         // SAFETY: nothing of the program's is there.
-        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[POOL.start, FAR_RANGE.end - POOL.start])) };
+        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[POOL.start, limits::plan().far.end - POOL.start])) };
     }
 }
 
@@ -128,7 +129,7 @@ pub(crate) fn note_fork() {
 }
 
 /// Whether this process has been forked since its `exec`. It has then forgotten what its parent had noted for tuned loops.
-pub(super) fn has_been_forked() -> bool {
+pub(crate) fn has_been_forked() -> bool {
     HAS_BEEN_FORKED.load(SeqCst)
 }
 

@@ -31,6 +31,7 @@ use farside_store::Store;
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::c_library::glibc::{post, say};
+use crate::c_library::limits;
 use crate::state::backing::FarMemory;
 use crate::state::heap_budget::HeapBudget;
 use crate::state::mode::{HEAP, Mode};
@@ -96,6 +97,12 @@ impl Job {
         self.budget_bytes() / if may_have_workers { FORKS_DIVISOR } else { 1 }
     }
 
+    /// The addresses of its cache that no object has ever had.
+    pub(crate) fn untouched_addresses(&self) -> Range<usize> {
+        let end = self.cache.addresses().end;
+        self.cache.space.untouched().start.min(end)..end
+    }
+
     /// How many heaps it has inherited.
     pub(crate) fn generation(&self) -> usize {
         std::iter::successors(self.older, |job| job.older).count()
@@ -137,7 +144,8 @@ pub(crate) fn start(
         members,
         whole,
     } = settings;
-    let budget_bytes = usize::try_from(job_state.budget_bytes())?;
+    let plan = limits::plan();
+    let budget_bytes = usize::try_from(job_state.budget_bytes())?.min(plan.max_budget_bytes);
     farside_cache::check(budget_bytes)?;
     crate::state::local_heap::fit_to(budget_bytes);
 
@@ -176,11 +184,13 @@ pub(crate) fn start(
         moves: !without.moves,
         before_exit,
         forks,
-        max_budget_bytes: usize::try_from(machine_bytes)?.max(budget_bytes) + place.inherited_bytes,
+        max_budget_bytes: usize::try_from(machine_bytes)?.clamp(budget_bytes, plan.max_budget_bytes)
+            + place.inherited_bytes,
+        sparse_slots: plan.sparse_slots,
         share: place::exchange,
         after_turnover: farside_sections::give_back_unused,
         before_write: crate::c_library::soft_dirty::refuse_if_tracked,
-        addresses: older.map_or(FAR_RANGE, |older| older.cache.space.untouched()),
+        addresses: older.map_or_else(|| plan.far.clone(), Job::untouched_addresses),
         ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
     };
     dormancy::release_addresses();
@@ -200,7 +210,7 @@ pub(crate) fn start(
     if older.is_none() {
         farside_sections::start(cache, config);
     }
-    let backing = FarMemory::new(cache, heap_budget, crate::c_library::limits::most_bytes_now, HEAP.get());
+    let backing = FarMemory::new(cache, heap_budget, limits::most_bytes_now, HEAP.get());
     let heap = Heap::new(farside_heap::Config { pool, far }, backing)?;
     let heap = HEAP.set(heap);
     std::thread::Builder::new().name("farside-trim".into()).spawn(move || {
@@ -259,6 +269,23 @@ pub(crate) fn check_addresses() -> Result<(), String> {
         "the addresses of far memory, from {FAR_BASE:#x} on, are taken. Build without sanitizers, and let `ulimit -s` be \
          unlimited or below 16 TiB"
     ))
+}
+
+/// False if a child's program has used up what a hard limit had left for its cache.
+pub(crate) fn has_addresses_for_a_cache() -> bool {
+    if !limits::has_ceiling() {
+        return true;
+    }
+    let inherited_bytes = JOB.get().map_or(0, |parent| parent.budget_bytes().min(limits::plan().max_budget_bytes));
+    let bytes = limits::plan().bytes_for_a_cache(limits::plan().max_budget_bytes + inherited_bytes);
+    let protection = (libc::PROT_READ | libc::PROT_WRITE).cast_unsigned();
+    let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE).cast_unsigned();
+    let system = |number, arguments: &[usize]| {
+        // SAFETY: the mapping replaces nothing, and nobody uses it.
+        unsafe { farside_gate::bypass(&farside_gate::Call::new(number, arguments)) }
+    };
+    let trial = system(libc::SYS_mmap, &[0, bytes, protection as usize, flags as usize, usize::MAX]);
+    trial.and_then(|start| system(libc::SYS_munmap, &[start, bytes])).is_ok()
 }
 
 /// The pool lies just below the far range, so that one table covers both.

@@ -129,7 +129,7 @@ fn decide(call: &Call) -> Verdict {
         }
         libc::SYS_shmat => placement::attach(call),
         libc::SYS_munlockall => {
-            let _ = change(FAR_RANGE, Change::Unlock);
+            let _ = change(crate::c_library::limits::plan().far.clone(), Change::Unlock);
             Verdict::Proceed
         }
         _ if !touches_far => {

@@ -22,8 +22,8 @@ use libc::{sighandler_t, siginfo_t};
 use crate::c_library::glibc::{self, next};
 use crate::c_library::{diversion, interruptions, usual_addresses};
 use crate::job::{JOB, Job, core_dump, dormancy};
-use crate::signalling::signal_queue;
 pub(crate) use crate::signalling::signal_queue::FIRST_QUEUED_SIGNAL;
+use crate::signalling::{reporters, signal_queue};
 use crate::state::mode::Mode;
 use crate::state::thread::Thread;
 
@@ -275,7 +275,12 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
     };
     let (before, old) = if is_handler && has_stand_ins() {
         if FAULTS.contains(&signal) && !is_left_to_rust(signal) {
-            Thread::current().inside(farside_sections::stop_buffering);
+            Thread::current().inside(|| {
+                // A forked child has no buffers, and may have inherited the dynamic linker's lock.
+                if dormancy::has_been_forked() || !reporters::is_reporter(handler) {
+                    farside_sections::stop_buffering();
+                }
+            });
         }
         (slot.swap(handler, SeqCst), set(ours))
     } else if handler == libc::SIG_DFL && core_dump::applies_to(signal) {

@@ -165,6 +165,9 @@ pub(crate) fn can_have_threads() -> bool {
 
 /// Whether the limits leave room for far memory's addresses.
 pub(crate) fn has_addresses() -> bool {
+    if limits::has_ceiling() {
+        return limits::allow_a_start();
+    }
     let is_ample = |resource| getrlimit(resource).current.is_none_or(|bytes| bytes >= FAR_RANGE.len() as u64);
     // A dormant process's reservation does not count as data, so its soft limit on that is raised only when a runtime starts.
     is_ample(Resource::As) && (is_ample(Resource::Data) || dormancy::is_dormant() && limits::allow_a_start())

@@ -103,7 +103,7 @@ pub(crate) fn make_way_for(call: &Call) {
     if is_reserved && dormancy::is_this_process() && dormancy::has_whole_reservation() {
         return dormancy::release_addresses();
     }
-    let Some(unused) = JOB.get().map(|job| job.cache.space.untouched()) else { return };
+    let Some(unused) = JOB.get().map(job::Job::untouched_addresses) else { return };
     let is_far = start < unused.end && start.saturating_add(bytes) > farside_abi::FAR_BASE;
     let unused = match JOB.get() {
         Some(job) if is_far && !job.place.is_far() && retreat() => job.cache.addresses(),

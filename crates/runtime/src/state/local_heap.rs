@@ -22,7 +22,6 @@ use rustix_futex_sync::Mutex;
 const MAX_SHARDS: usize = 33;
 /// The last one.
 const KEYS_SHARD: usize = MAX_SHARDS - 1;
-const SHARD_BYTES: usize = 16 << 30;
 /// Each shard keeps some free memory, so a job has one for this much of its budget.
 const BUDGET_BYTES_A_SHARD: usize = 16 << 20;
 /// A shard gives its free end back after freeing a block of this size.
@@ -32,6 +31,8 @@ const READ_WRITE: usize = (libc::PROT_READ | libc::PROT_WRITE) as usize;
 
 /// Where the shards' ranges begin, or 0 outside a job. The page before has the [`Locks`].
 static BASE: AtomicUsize = AtomicUsize::new(0);
+/// The size of each range.
+static SHARD_BYTES: AtomicUsize = AtomicUsize::new(0);
 static SHARDS_IN_USE: AtomicUsize = AtomicUsize::new(1);
 static SHARDS: [Shard; MAX_SHARDS] = {
     let mut shards = [const { Shard::new(0) }; MAX_SHARDS];
@@ -65,16 +66,22 @@ unsafe impl Sync for Shard {}
 /// The pages of the shard with this index, which grow and shrink at their end.
 struct Pages(usize);
 
-/// Reserves the shards' addresses. Call it once, before any thread starts.
-pub(crate) fn start() -> Result<(), String> {
-    let bytes = PAGE_BYTES + MAX_SHARDS * SHARD_BYTES;
+#[inline]
+fn shard_bytes() -> usize {
+    SHARD_BYTES.load(Relaxed)
+}
+
+/// Reserves about `total_bytes` of addresses for the shards. Call it once, before any thread starts.
+pub(crate) fn start(total_bytes: usize) -> Result<(), String> {
+    SHARD_BYTES.store((total_bytes / MAX_SHARDS).next_multiple_of(PAGE_BYTES), Relaxed);
+    let bytes = PAGE_BYTES + MAX_SHARDS * shard_bytes();
     let reserve = || {
         let page = map(bytes, 0)?;
         // Huge pages would take memory that nobody uses. A kernel without them refuses, which is as good.
         let _ = system(libc::SYS_madvise, &[page, bytes, libc::MADV_NOHUGEPAGE as usize]);
         // A debugger would write all of it to a core file.
         system(libc::SYS_madvise, &[page, bytes, libc::MADV_DONTDUMP as usize])?;
-        system(libc::SYS_madvise, &[page + bytes - SHARD_BYTES, SHARD_BYTES, libc::MADV_WIPEONFORK as usize])?;
+        system(libc::SYS_madvise, &[page + bytes - shard_bytes(), shard_bytes(), libc::MADV_WIPEONFORK as usize])?;
         system(libc::SYS_mprotect, &[page, PAGE_BYTES, READ_WRITE])?;
         system(libc::SYS_madvise, &[page, PAGE_BYTES, libc::MADV_WIPEONFORK as usize]).map(|_| page)
     };
@@ -104,7 +111,7 @@ pub(crate) fn is_started() -> bool {
 
 #[inline]
 pub(crate) fn contains(address: usize) -> bool {
-    is_started() && address.wrapping_sub(BASE.load(Relaxed)) < MAX_SHARDS * SHARD_BYTES
+    is_started() && address.wrapping_sub(BASE.load(Relaxed)) < MAX_SHARDS * shard_bytes()
 }
 
 /// Null if the kernel has no more.
@@ -128,10 +135,10 @@ pub(crate) fn allocate(layout: Layout) -> *mut u8 {
 /// `block` came from [`allocate`] with this size, and is not used again.
 pub(crate) unsafe fn free(block: *mut u8, bytes: usize) {
     let offset = block.addr() - BASE.load(Relaxed);
-    let shard = &SHARDS[offset / SHARD_BYTES];
+    let shard = &SHARDS[offset / shard_bytes()];
     // SAFETY: the caller's, and the block is of the shard's present allocator.
     let free = |heap: &mut Dlmalloc<Pages>| unsafe {
-        if offset % SHARD_BYTES >= shard.floor.load(Relaxed) {
+        if offset % shard_bytes() >= shard.floor.load(Relaxed) {
             heap.c_free(block);
             if bytes >= TRIMMING_BYTES {
                 heap.trim(SPARE_BYTES);
@@ -216,7 +223,7 @@ impl Shard {
 
 impl Pages {
     fn start(&self) -> usize {
-        BASE.load(Relaxed) + self.0 * SHARD_BYTES
+        BASE.load(Relaxed) + self.0 * shard_bytes()
     }
 }
 
@@ -228,7 +235,8 @@ unsafe impl dlmalloc::Allocator for Pages {
         // With a page that is open but left out of cores, each of the two calls only moves a border between mappings. So a
         // shard can grow although the program has all the mappings that the kernel allows.
         let opened = bytes.saturating_add(PAGE_BYTES);
-        if opened > SHARD_BYTES - end.load(Relaxed) || system(libc::SYS_mprotect, &[start, opened, READ_WRITE]).is_err()
+        if opened > shard_bytes() - end.load(Relaxed)
+            || system(libc::SYS_mprotect, &[start, opened, READ_WRITE]).is_err()
         {
             return (ptr::null_mut(), 0, 0);
         }

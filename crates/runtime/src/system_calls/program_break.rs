@@ -6,13 +6,17 @@
 //! A program that knows where its break is, as a Lisp image does whose heap goes on from its data, keeps the kernel's.
 
 use std::ffi::{c_int, c_long};
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_gate::Call;
 
+use crate::allocation::allocators;
 use crate::c_library::caller::{Caller, export_with_caller};
 use crate::c_library::glibc::{next, say};
+use crate::c_library::limits;
+use crate::c_library::symbols::Library;
 use crate::job::{self, JOB, dormancy, local_ranges};
 use crate::mappings;
 use crate::state::backing::is_far;
@@ -21,7 +25,9 @@ use crate::system_calls::syscalls::{make, returned};
 
 /// The reservation is this many times the budget, which is more than a heap can be; but at most a quarter of the far range.
 const BUDGET_FACTOR: usize = 512;
-const MAX_BYTES: usize = 4 << 40;
+const FAR_DIVISOR: usize = 4;
+/// A larger executable is not searched for a sign that it relies on its break. Those that do are old, and small.
+const MAX_SEARCHED_BYTES: usize = 4 << 20;
 
 /// The reservation, and the break in it. All are 0 until the program first asks.
 static START: AtomicUsize = AtomicUsize::new(0);
@@ -48,8 +54,11 @@ fn far_break() -> Option<Result<usize, c_int>> {
         return Some(Err(libc::ENOMEM));
     }
     if !is_reserved {
-        let bytes =
-            job.highest_budget_bytes().saturating_mul(BUDGET_FACTOR).next_multiple_of(LINE_BYTES).min(MAX_BYTES);
+        let bytes = job
+            .highest_budget_bytes()
+            .saturating_mul(BUDGET_FACTOR)
+            .min(limits::plan().far.len() / FAR_DIVISOR)
+            .next_multiple_of(LINE_BYTES);
         let reserved = thread.inside(|| mappings::map(thread.tag.get(), bytes, libc::PROT_NONE));
         let Ok(start) = reserved else { return Some(reserved) };
         [(&START, start), (&END, start + bytes), (&BREAK, start)]
@@ -94,11 +103,32 @@ fn move_kernels_break(call: impl FnOnce() -> c_long) -> c_long {
     result
 }
 
-/// Whether Linux would put the break right after the data of `caller`, at an address that is known when it is linked.
+/// Whether `caller` may count on the break being just after its data: Linux would put that at an address which is known when it is
+/// linked, or it names the end of its data.
 fn has_known_break(caller: Caller) -> bool {
     const END_OF_FIXED_EXECUTABLES: usize = 1 << 32;
     // SAFETY: with this argument it only reads.
-    caller.0 < END_OF_FIXED_EXECUTABLES && unsafe { libc::personality(0xffff_ffff) } & libc::ADDR_NO_RANDOMIZE != 0
+    let is_fixed = || unsafe { libc::personality(0xffff_ffff) } & libc::ADDR_NO_RANDOMIZE != 0;
+    caller.0 < END_OF_FIXED_EXECUTABLES && (is_fixed() || names_end_of_data(caller))
+}
+
+/// Whether the code around `caller` has the address that the linker calls `end`, as it is or relative to an instruction.
+fn names_end_of_data(caller: Caller) -> bool {
+    let executable = Library::executable();
+    let is_searched =
+        |(code, rights): &(Range<usize>, c_int)| code.len() <= MAX_SEARCHED_BYTES && rights & libc::PROT_READ != 0;
+    let Some((code, _)) = executable.segment_around(caller.0).filter(is_searched) else { return false };
+    // An allocator in the place of `malloc` has the whole heap, and does not care where that is.
+    if allocators::is_the_programs() {
+        return false;
+    }
+    // SAFETY: the executable's code is loaded, and readable.
+    let bytes = unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance::<u8>(code.start), code.len()) };
+    let end = executable.end();
+    (code.start + size_of::<i32>()..).zip(bytes.array_windows()).any(|(next, &word)| {
+        let number = i32::from_le_bytes(word) as isize;
+        number.cast_unsigned() == end || next.wrapping_add_signed(number) == end
+    })
 }
 
 /// What the far break has given out stays valid.

@@ -14,7 +14,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
-use rustix::process::{WaitOptions, child_subreaper, getpid, set_child_subreaper, setsid, wait};
+use rustix::process::{Resource, WaitOptions, child_subreaper, getpid, getrlimit, set_child_subreaper, setsid, wait};
 
 /// Starts one of this program's hidden commands, with `socket` as its standard input. The caller has only one thread.
 pub(crate) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
@@ -23,6 +23,10 @@ pub(crate) fn spawn_detached(name: &str, socket: OwnedFd) -> io::Result<()> {
     command.env(farside_launch::CHILDREN_VARIABLE, "local");
     // That is meant for the program's threads.
     command.env_remove("RUST_MIN_STACK");
+    // glibc would take 64 MiB of addresses for each thread, and leave none for the stack of the next.
+    if getrlimit(Resource::As).current.is_some() {
+        command.env("MALLOC_ARENA_MAX", "2");
+    }
     command.arg(name).current_dir("/").stdin(socket).stdout(Stdio::null()).stderr(Stdio::null());
     if getpid().is_init() {
         return spawn_behind_silent_child(command);

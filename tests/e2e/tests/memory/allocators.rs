@@ -71,6 +71,17 @@ fn the_break_is_far() {
 }
 
 #[test]
+fn a_program_that_counts_from_the_end_of_its_data_keeps_its_break() {
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), farside_e2e::scratch());
+    let source = farside_e2e::root().join("tests/programs/allocators/beside_the_data.c");
+    let program = folder.path().join("program");
+    for (flag, expected) in [("-fpie", "42, local\n"), ("-fno-pie", "42, local\n"), ("-DFROM_THE_BREAK", "42, far\n")] {
+        farside_e2e::command("clang-22").args(["-O1", "-no-pie", flag, "-o"]).args([&program, &source]).success();
+        assert_eq!(cluster.run(&OPTIONS, &program).success(), expected, "{flag}");
+    }
+}
+
+#[test]
 fn a_handle_on_the_c_library_and_a_deep_binding_reach_the_runtime() {
     let (program, plugin) =
         (Program::compile(SOURCE, &[]), Program::compile("allocators/plugin.c", &["-shared", "-fPIC"]));

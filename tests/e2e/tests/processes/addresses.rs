@@ -245,7 +245,8 @@ fn a_job_makes_no_32_bit_calls_but_its_children_do() {
 fn the_doctor_fails_just_where_no_job_can_start() {
     let (cluster, folder) = (Cluster::start(3, "16MiB"), tempfile::tempdir_in(farside_e2e::tools()).unwrap());
     let spaced = "mkdir 'a b'; ln ../farside ../libfarside_runtime.so 'a b'; PATH=\"$PWD/a b:$PATH\"";
-    for (setting, expected) in [("ulimit -Sv 100000000", "0 0"), ("ulimit -v 100000000", "1 78"), (spaced, "1 78")] {
+    let limits = [("ulimit -Sv 100000000", "0 0"), ("ulimit -v 100000000", "0 0"), ("ulimit -v 2000000", "1 78")];
+    for (setting, expected) in limits.into_iter().chain([(spaced, "1 78")]) {
         let script = format!(
             "{setting}; failures=$(farside doctor | grep -cE '^FAIL +(addresses|runtime|seccomp)')
              farside run --local-memory=64MiB true; printf '%s %s' $failures $?"

@@ -6,6 +6,7 @@ mod descriptors;
 mod dormant_steps;
 mod forks;
 mod gate;
+mod hard_limits;
 mod helpers;
 mod last_commands;
 mod orphans;

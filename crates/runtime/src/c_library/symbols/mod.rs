@@ -331,6 +331,12 @@ impl Library {
         self.segment_around(address).is_some()
     }
 
+    /// Of its last segment.
+    pub(crate) fn end(self) -> usize {
+        let segments = self.headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
+        segments.map(|header| self.range_of(header).end).max().unwrap_or(0)
+    }
+
     /// With its protection.
     pub(crate) fn segment_around(self, address: usize) -> Option<(Range<usize>, c_int)> {
         let mut segments = self.headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
@@ -385,6 +391,11 @@ impl Library {
     ) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
         let wanted = self.references().filter(move |&(.., address)| is_wanted(address));
         wanted.map(move |(place, symbol, address)| (place, self.name_of(symbol), address))
+    }
+
+    /// The name of the function or variable that the dynamic linker enters at `place` of its table of imports.
+    pub(crate) fn binding_at(self, place: usize) -> Option<&'static CStr> {
+        self.references().find(|&(at, ..)| at == place).map(|(_, symbol, _)| self.name_of(symbol))
     }
 
     /// Where each of those words for `name` lies, the version that it asks for, and what it holds.

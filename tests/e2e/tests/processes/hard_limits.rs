@@ -1,0 +1,47 @@
+//! A job runs under a hard limit on its memory, as Slurm and Grid Engine can set.
+
+use std::path::Path;
+use std::process::Command;
+
+use farside_e2e::{Cluster, Program, Run, command, root};
+
+/// The last is Grid Engine's `h_vmem`, which limits the stack too.
+const LIMITS: [&str; 3] = ["ulimit -v 64000000", "ulimit -d 10000000", "ulimit -v 10000000 -d 10000000 -s 8192"];
+
+fn job(cluster: &Cluster, limit: &str, program: impl AsRef<Path>) -> Command {
+    let mut shell = cluster.command("bash");
+    shell
+        .args(["-c", &format!(r#"{limit}; exec farside run --local-memory=128MiB "$@""#), "bash"])
+        .arg(program.as_ref());
+    shell
+}
+
+#[test]
+fn its_first_process_steps_and_workers_have_far_memory_under_a_hard_limit() {
+    let (cluster, script) = (Cluster::start(4, "512MiB"), root().join("tests/programs/process/under_a_limit.py"));
+    for limit in LIMITS {
+        assert_eq!(job(&cluster, limit, "python3").arg(&script).success(), "first\nchild\nworker\nstep\n", "{limit}");
+    }
+}
+
+#[test]
+fn a_script_sees_and_lowers_a_hard_limit_as_a_stock_one_does() {
+    let script = "ulimit -Sv; ulimit -Hv; ulimit -Sv 3000000; sh -c 'ulimit -Sv; ulimit -Hv'; ulimit -v 200000; ulimit -v; ulimit -Hv
+        sh -c 'ulimit -v'; dd if=/dev/zero of=/dev/null bs=300M count=1 2> /dev/null; echo $?; seq 100000 | sort -rn | head -1";
+    let limit = "ulimit -v 4000000; ulimit -Sv 3500000";
+    let stock = command("bash").args(["-c", &format!("{limit}; {script}")]).success();
+    assert_eq!(job(&Cluster::start(3, "512MiB"), limit, "bash").args(["-c", script]).success(), stock);
+}
+
+#[test]
+fn tuned_loops_are_right_under_a_hard_limit() {
+    let program = Program::compile("exits/exits.cpp", &["-std=c++20", "-Wl,-z,now"]);
+    let (tuned, cluster) = (program.tune(&[]), Cluster::start(3, "256MiB"));
+    for (limit, pattern) in LIMITS.into_iter().chain(["ulimit -v 2097152"]).zip(["0", "1", "2", "1"]) {
+        assert_eq!(
+            job(&cluster, limit, &tuned).args(["return", pattern]).success(),
+            "all stores are there\n",
+            "{limit}"
+        );
+    }
+}
