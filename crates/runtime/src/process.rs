@@ -213,6 +213,10 @@ fn start_worker(parent: &'static Job) {
     if let Some(invitation) = parent.place.invitation.as_ref().filter(|_| may_start) {
         fork::without_forks(|| start_child(invitation, start));
     }
+    // They count against a hard limit, and its local heap needs the room.
+    if limits::has_ceiling() && Mode::get() != Mode::Far && !job::has_addresses_for_a_cache() {
+        crate::spawning::retreat::give_up(&addresses);
+    }
 }
 
 /// Calls `start` if this child can have a heap, and the agent admits it. Otherwise it stays local.

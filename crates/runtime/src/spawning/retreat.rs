@@ -110,6 +110,11 @@ pub(crate) fn make_way_for(call: &Call) {
         _ if is_far && start.saturating_add(bytes) > unused.start && fork::is_small_child() => unused,
         _ => return,
     };
+    give_up(&unused);
+}
+
+/// Leaves a small child's `unused` far addresses to its program, and keeps it local.
+pub(crate) fn give_up(unused: &std::ops::Range<usize>) {
     if mode::give_up_addresses_from(unused.start) {
         job::forbid_workers();
         // SAFETY: nothing has ever been there.

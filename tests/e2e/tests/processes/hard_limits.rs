@@ -25,6 +25,18 @@ fn its_first_process_steps_and_workers_have_far_memory_under_a_hard_limit() {
 }
 
 #[test]
+fn a_forked_child_that_stays_local_under_a_low_limit_has_the_unused_addresses() {
+    let script = "import os
+heap = bytearray(100 << 20)
+if not os.fork():
+    blocks = [bytes(100 << 20) for _ in range(5)]
+    os._exit(0)
+print(os.wait()[1])";
+    let cluster = Cluster::start(3, "256MiB");
+    assert_eq!(job(&cluster, "ulimit -v 2097152", "python3").args(["-c", script]).success(), "0\n");
+}
+
+#[test]
 fn a_script_sees_and_lowers_a_hard_limit_as_a_stock_one_does() {
     let script = "ulimit -Sv; ulimit -Hv; ulimit -Sv 3000000; sh -c 'ulimit -Sv; ulimit -Hv'; ulimit -v 200000; ulimit -v; ulimit -Hv
         sh -c 'ulimit -v'; dd if=/dev/zero of=/dev/null bs=300M count=1 2> /dev/null; echo $?; seq 100000 | sort -rn | head -1";
