@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use farside_wire::control::{Pull, Room};
+use farside_wire::control::{Claim, Pull, Room};
 use farside_wire::{Epoch, JobId, LenderId, SlabId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,8 @@ pub struct Held {
     pub version: Version,
     /// It is complete, and is being brought up to date where it lies.
     pub is_refreshing: bool,
+    /// If a caretaker has ordered it, and the job has not taken it over: the room that it was given, which says whose copy it replaces.
+    pub cloned_into: Option<Claim>,
     /// What may be done with it.
     pub condition: Condition,
     /// It is marked, and is dropped if the next round sees its replacements again. That round's evidence may be seconds old by

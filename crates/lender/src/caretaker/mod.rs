@@ -281,6 +281,7 @@ mod tests {
                     epoch: Epoch(0),
                     version: Version(0),
                     is_refreshing: false,
+                    cloned_into: None,
                     condition,
                     is_doomed: false,
                 }],

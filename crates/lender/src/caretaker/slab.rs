@@ -450,7 +450,14 @@ impl<'a> Planner<'a> {
         let worth = |&(site, copy): &Holder| {
             (Reverse(copy.epoch), self.sites[site].is_leaving(), !self.sites[site].stock.is_heard)
         };
-        copies.sort_by_key(|holder| (worth(holder), Reverse(holder.1.version), self.id(holder.0)));
+        // The job has placed its copies so that all have room for repair. So they stay, and what stood in for them goes.
+        let present = BTreeSet::from_iter(copies.iter().map(|&(site, _)| self.id(site)));
+        copies.sort_by_key(|holder @ &(site, copy)| {
+            let stands_in = matches!(copy.cloned_into, Some(Claim::Repair(lost)) if present.contains(&lost));
+            // All caretakers draw the same lot. An order that held for every slab would fill the first lenders.
+            let lot = fastrand::Rng::with_seed(copy.slab.0 ^ self.id(site).0.rotate_left(u32::BITS)).u64(..);
+            (worth(holder), stands_in, copy.cloned_into.is_some(), lot)
+        });
         let mut hosts = BTreeSet::new();
         copies.retain(|&(site, _)| hosts.insert(self.host(site)));
         // Among those that are as good as the second, one in another rack is better.

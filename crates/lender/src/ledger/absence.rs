@@ -62,6 +62,7 @@ impl<M> Replica<M> {
     pub(super) fn thaw(&self) {
         let _no_landing = self.fill();
         self.end_pull();
+        *self.cloned_into.lock() = None;
         self.is_frozen.store(false, Ordering::Relaxed);
         self.mark(false);
     }
@@ -171,6 +172,7 @@ impl<M> Ledger<M> {
                 epoch: copy.epoch(),
                 version: copy.version.get(),
                 is_refreshing: copy.is_complete() && copy.pull.lock().is_some(),
+                cloned_into: *copy.cloned_into.lock(),
                 condition,
                 is_doomed,
             }

@@ -52,6 +52,8 @@ pub struct Replica<M> {
     arrived_bytes: AtomicU64,
     /// The one whose pieces may land.
     pull: Mutex<Option<Pull>>,
+    /// See [`Held::cloned_into`](crate::caretaker::Held::cloned_into).
+    cloned_into: Mutex<Option<Claim>>,
 }
 
 impl<M> Replica<M> {
@@ -751,6 +753,7 @@ impl<M> Ledger<M> {
             arrived_bytes: AtomicU64::new(0),
             fill: Mutex::new(Fill::new(Arc::clone(&self.notes_bytes))),
             pull,
+            cloned_into: Mutex::new(None),
         });
         account.copies.insert(slab, Arc::clone(&copy));
         account.promises_for(slab).for_each(|promise| self.slack.remove(promise));

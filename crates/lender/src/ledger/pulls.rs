@@ -75,7 +75,10 @@ impl<M> Ledger<M> {
         allocate: impl FnOnce(u64) -> Option<M>,
     ) -> Option<Arc<Replica<M>>> {
         let Ok(old) = self.copy(job, pull.slab).cloned() else {
-            return self.create_for(job, pull, allocate).inspect(|copy| copy.freeze());
+            let clone = self.create_for(job, pull, allocate)?;
+            clone.freeze();
+            *clone.cloned_into.lock() = Some(pull.claim);
+            return Some(clone);
         };
         if !old.is_complete() || (old.epoch(), old.version.get()) >= (pull.epoch, pull.version) {
             return None;

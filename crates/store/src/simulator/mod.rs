@@ -140,11 +140,24 @@ fn caretakers_refresh_lagging_copies_and_no_lender_may_stop_on_the_strength_of_o
     assert!(tally.contains_key("writes were lost") && tally.contains_key("a lender could not stop"), "{tally:#?}");
 }
 
-/// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md.
 #[test]
-#[should_panic(expected = "failed, of")]
+fn a_suspended_jobs_copies_are_where_it_placed_them_once_paused_lenders_are_back() {
+    let tally = run_each(0..60, |seed| World::new(seed).run_suspended_beside_pauses());
+    assert!(tally.contains_key("paused lender replaced"), "{tally:#?}");
+}
+
+/// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md. Any other failure, or many such, is a new bug.
+#[test]
+#[should_panic(expected = "a few seeds had old values")]
 fn a_lender_that_is_resumed_before_its_first_lost_write_has_completed_is_never_believed() {
-    run_each(0..150, |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant());
+    let play = |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant();
+    let (_, failed) = sweep(0..150, usize::MAX, play);
+    for &seed in &failed {
+        let message = catch_unwind(|| play(seed)).unwrap_err().downcast::<String>().unwrap_or_default();
+        assert!(message.contains("acknowledged"), "seed {seed} failed otherwise");
+    }
+    assert!(failed.len() <= 8, "the race has widened: {failed:?}");
+    assert!(failed.is_empty(), "a few seeds had old values: {failed:?}");
 }
 
 #[test]

@@ -617,8 +617,12 @@ impl World {
         if self.absence().awaits_repair && self.seems_repaired() {
             self.absence().awaits_repair = false;
         }
-        let hosts = if self.absence().awaits_repair || self.has_stale_copies { 1 } else { 2 };
         for model in self.live_models().into_iter().filter(|_| !self.is_reckless) {
+            let hosts = if self.absence.as_ref().is_some_and(|it| it.awaits_repair) || self.has_stale_copy(model) {
+                1
+            } else {
+                2
+            };
             self.check_hosts(model, &self.models[model].completed, hosts, |index| self.lenders[index].is_alive);
         }
     }

@@ -2,6 +2,7 @@
 
 mod absence;
 mod orphans;
+mod pauses;
 mod repairs;
 mod rounds;
 mod slowness;
@@ -65,8 +66,8 @@ pub struct World {
     /// Lenders crash whenever they like, so data may be lost. Requests may then fail, but never lie.
     is_reckless: bool,
     may_crash: bool,
-    /// A lender's memory has gone back. That counts as a loss, of which the job hears only when it next asks.
-    has_stale_copies: bool,
+    /// The slabs of a lender whose memory has gone back. For those it counts as a loss, of which the job hears only when it next asks.
+    stale_slabs: BTreeSet<SlabId>,
     /// There are many lenders, and nearly all requests read one slab.
     is_skewed: bool,
     /// A write that is alone in its cells is withdrawn rather than held. Any channel may then write those cells.
@@ -109,7 +110,7 @@ impl World {
             sync: None,
             is_reckless,
             may_crash: true,
-            has_stale_copies: false,
+            stale_slabs: BTreeSet::new(),
             withdraws: false,
             is_skewed,
             absence: None,
@@ -506,15 +507,18 @@ impl World {
             if living > 0 && racks.len() == 1 && roomy.any(|lender| !racks.contains(lender.member.rack())) {
                 return Some("a slab has both copies in one rack");
             }
-            owned_bytes += living as u64 * route.bytes;
+            if !self.stale_slabs.contains(&route.id) {
+                owned_bytes += living as u64 * route.bytes;
+            }
         }
         let copies = self.lenders.iter().filter(|lender| lender.is_alive).map(|lender| {
-            let rivals = lender.ledger.complete_copies().filter(|&(job, ..)| job == RIVAL);
-            lender.ledger.used_bytes() - rivals.map(|(_, _, copy)| copy.bytes()).sum::<u64>()
+            // One that has come back from before its move stays until its slab is released.
+            let exempt = lender.ledger.copies().filter(|&(job, slab, copy)| {
+                if job == RIVAL { copy.is_complete() } else { self.stale_slabs.contains(&slab) }
+            });
+            lender.ledger.used_bytes() - exempt.map(|(_, _, copy)| copy.bytes()).sum::<u64>()
         });
-        // One that has come back from before its move stays until its slab is released.
-        (copies.sum::<u64>() != owned_bytes && !self.has_stale_copies)
-            .then_some("a lender holds a copy that nobody owns")
+        (copies.sum::<u64>() != owned_bytes).then_some("a lender holds a copy that nobody owns")
     }
 
     fn add_lender(&mut self, machine: Option<usize>, least_units: u64) {

@@ -127,6 +127,12 @@ impl World {
         self.recover()
     }
 
+    pub(super) fn has_stale_copy(&self, model: usize) -> bool {
+        let tables = self.view.read();
+        let route = tables.routes.get(self.models[model].slab.index()).and_then(Option::as_ref);
+        route.is_some_and(|route| self.stale_slabs.contains(&route.id))
+    }
+
     /// Idle data connections live on, as they would if nothing had crossed them since the snapshot.
     fn resume(&mut self, index: usize, snapshot: Ledger<Memory>) {
         let old = &self.lenders[index];
@@ -144,8 +150,8 @@ impl World {
             self.network.count("writes were lost");
         }
         drop(copies);
+        self.stale_slabs.extend(lender.ledger.copies().chain(snapshot.copies()).map(|(_, slab, _)| slab));
         lender.go_back_to(snapshot);
-        self.has_stale_copies = true;
         if let Some(sync) = &mut self.sync {
             // It may have had its answers already.
             sync.floors.clear();
