@@ -15,6 +15,7 @@ struct State {
     closed: bool,
     clients: Vec<Weak<TcpStream>>,
     refused: Vec<u32>,
+    admitted: Option<Vec<u32>>,
 }
 
 #[derive(Default)]
@@ -64,7 +65,8 @@ impl Proxy {
             for client in listener.incoming().flatten() {
                 let Some(target) = gate.pass() else { return };
                 let refused = gate.state.lock().unwrap().refused.clone();
-                if is_from(&client, &refused) {
+                let admitted = gate.state.lock().unwrap().admitted.clone();
+                if is_from(&client, &refused) || admitted.is_some_and(|pids| !is_from(&client, &pids)) {
                     continue;
                 }
                 let Ok(server) = TcpStream::connect(target) else { continue };
@@ -119,6 +121,11 @@ impl Proxy {
     /// Hangs up on the later calls of these processes.
     pub fn refuse(&self, pids: &[u32]) {
         self.gate.set(|state| state.refused = pids.to_vec());
+    }
+
+    /// Hangs up on the later calls of all other processes. Unlike [`Self::refuse`], that includes threads with descriptors of their own.
+    pub fn admit_only(&self, pids: &[u32]) {
+        self.gate.set(|state| state.admitted = Some(pids.to_vec()));
     }
 
     /// Starts or ends the partition.

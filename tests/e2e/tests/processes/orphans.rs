@@ -126,7 +126,7 @@ fn an_orphan_syncs_although_its_job_alone_is_cut_off_from_a_lender() {
     let cluster = Cluster::proxied(4, "256MiB");
     let mut family = Family::start(&cluster, &["--unreachable-timeout=20s"], FIRST_PROCESS, "exits");
     let hidden = cluster.proxy(cluster.wait_for_busiest());
-    hidden.refuse(&family.processes());
+    hidden.admit_only(&Vec::from_iter((0..4).map(|lender| cluster.process(lender).pid())));
     hidden.hang_up();
     assert_eq!([family.ask("sync"), family.ask("check")], ["saved\n", RIGHT], "{}", family.job.stderr());
     family.finish();
