@@ -21,6 +21,32 @@ The agent must know whether the dead one had taken anything out of a socket. The
 - **What went wrong:** the counter took the last but one of the guardian's sixteen low descriptors, and `forks_need_no_descriptors…` failed. That test is known to fail beside copies of itself, so we nearly took it for noise.
 - **Test:** `a_guardian_that_is_killed_while_it_serves_no_child_is_replaced` in `orphans.rs`.
 
+## What was tried: a standby for one that serves children
+
+Notes like the agent's do not suit it. Its state is a table of every line of every snapshot, and four descriptors for each child. And it learns of a child's `madvise` by a read that cannot be undone, after which the child goes on.
+
+So we tried a `fork` as the note. After 50 ms without a change the guardian forks a *standby*, which has all its memory and descriptors, and waits for its death. It kills that before it reads the next message.
+Events are read into a shared page, so the standby gives up if the last one was a change. Otherwise it starts new readers and owners, empties the windows, and wakes all who wait for a page.
+The commit is "Try a forked standby for a guardian that serves children". The guardian was killed at a random moment, six times for each job:
+
+| The job | Right | Ended with 75 |
+|---|---|---|
+| A child sleeps; or reads; or reads as an orphan | 18 | 0 |
+| The parent overwrites a line every 40 ms beside it | 5 | 1 |
+| A brief child every 20 ms, so there is never a standby | 4 | 2 |
+| `orphan-dies-with-its-guardian`, which kills it just after the fork; three runs | 0 | 3 |
+
+The last two rows are from the first build, whose standby could not read at all. The pages that hold the cluster's secret are wiped in a fork, so every lender turned it away, and the job hung.
+
+It was taken back:
+
+- It does not cover the moments at which a pool is busiest. Each worker's adoption or discard is a change.
+- Every job with a lasting child would have a fifth process, and up to ten forks of the guardian a second, for a rare accident.
+- It has to undo the wiping of the secret, and copies the locks of an owner's running thread. A standby that hangs is worse than status 75.
+- It lacks the overflow tables, so it would be wrong for a guardian with more children than descriptors.
+
+A design without such gaps would have the parent write its reports to a file that a successor can read again, and would keep each child's mappings in shared memory.
+
 ## The gatekeeper
 
 We had written that the kernel never offers again a call that a dead gatekeeper has taken. A small program with a copy of the listener, whose first holder is killed just after it has received a call, shows more:

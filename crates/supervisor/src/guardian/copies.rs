@@ -94,11 +94,6 @@ impl Copies {
         self.known.lock().owner = store;
     }
 
-    /// In a fork of the guardian, where the store has no thread.
-    pub fn forget_owner(&self) {
-        std::mem::forget(self.known.lock().owner.take());
-    }
-
     /// Adds the copies that the heap's owner has made or found.
     fn learn_from_owner(&self, slab: SlabId) {
         let mut known = self.known.lock();

@@ -75,7 +75,6 @@ impl Guardian {
     /// A process may close its connection and go on, so only its userfaultfd can tell.
     pub(crate) fn remove_if_gone(&mut self, number: u64) {
         if self.descendants.get(&number).is_some_and(|one| !one.is_served || !one.has_memory()) {
-            self.dismiss_standby();
             // Others have its userfaultfd open too, so closing that would not do.
             let one = self.descendants.remove(&number).inspect(|one| one.snapshot.borrow_mut().may_narrow = true);
             let userfault = one.and_then(|one| one.userfault);
@@ -189,11 +188,7 @@ impl Guardian {
             };
             let Some(event) = userfault.next_event() else { break };
             snapshot.borrow_mut().may_narrow |= matches!(event, Event::Discarded(_) | Event::Unmapped(_));
-            let is_change = !matches!(event, Event::Fault { .. });
             let wanted = memory.on(event, userfault, &snapshot.borrow())?;
-            if is_change {
-                self.dismiss_standby();
-            }
             if let Some(range) = wanted {
                 self.begin_read(Read { descendant: number, range, effort: Effort::default() })?;
             }

@@ -20,7 +20,6 @@ mod readers;
 mod reads;
 mod rescue;
 mod snapshot;
-mod standby;
 mod userfault;
 mod windows;
 
@@ -67,9 +66,6 @@ struct Guardian {
     poller: Poller,
     readers: Readers<Outcome>,
     has_agent: bool,
-    standby: Option<standby::Standby>,
-    changed_at: Instant,
-    generation: u16,
     occupation: Occupation,
     device: Option<File>,
     /// Each descendant gives the second end to the gatekeeper, who thereby knows if the guardian has been killed.
@@ -221,9 +217,6 @@ pub fn serve(
         poller: Poller::new()?,
         readers: Readers::new()?,
         has_agent: true,
-        standby: None,
-        changed_at: Instant::now(),
-        generation: 1,
         occupation,
         device: File::options().read(true).write(true).open("/dev/userfaultfd").ok(),
         lifeline: forks::pair()?,
@@ -269,15 +262,11 @@ impl Guardian {
             pause = Some(TICK);
             if last_tick.elapsed() >= TICK {
                 (last_tick, pause) = (Instant::now(), self.tick());
-                let _ = self.appoint_standby();
             }
         }
     }
 
     fn hear(&mut self, source: Source, agent: BorrowedFd) {
-        if matches!(source, Source::Agent | Source::Messages(_)) {
-            self.dismiss_standby();
-        }
         let result = match source {
             Source::Agent => return self.hear_agent(agent),
             Source::Readers => return self.readers.finished().into_iter().for_each(|outcome| self.take(outcome)),
@@ -317,9 +306,6 @@ impl Guardian {
         let unconnected = Vec::from_iter(unconnected);
         unconnected.iter().for_each(|&number| self.remove_if_gone(number));
         let began = Instant::now();
-        if self.descendants.values().any(|one| one.snapshot.borrow().may_narrow) {
-            self.dismiss_standby();
-        }
         if began >= self.narrowing_due {
             self.narrow_snapshots();
             self.fit_windows();

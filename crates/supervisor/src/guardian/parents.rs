@@ -46,15 +46,6 @@ impl Guardian {
 
     /// Hears all that a heap's process has sent so far.
     pub(crate) fn hear_parent(&mut self, number: u32) -> Result<(), Ending> {
-        let is_readable = |socket: BorrowedFd| {
-            let mut events = [rustix::event::PollFd::new(&socket, rustix::event::PollFlags::IN)];
-            crate::os::processes::await_any(&mut events, Some(Duration::ZERO))
-        };
-        let has_news = |heap: &Heap| heap.socket.as_ref().is_some_and(|it| it.with(is_readable).unwrap_or(true));
-        if !self.heaps.get(&number).is_some_and(|(heap, _)| has_news(&heap.borrow())) {
-            return Ok(());
-        }
-        self.dismiss_standby();
         self.occupation.set(true);
         while let Some((heap, unborn)) = self.heaps.get_mut(&number) {
             let heap = Rc::clone(heap);
@@ -145,15 +136,7 @@ impl Guardian {
                     owner.keep(slabs);
                 } else {
                     let copies = Arc::clone(&heap.copies);
-                    heap.owner = Owner::start(
-                        number,
-                        self.generation,
-                        copies,
-                        &self.settings,
-                        &job_state.enquiry,
-                        &self.readers,
-                    )
-                    .ok();
+                    heap.owner = Owner::start(number, copies, &self.settings, &job_state.enquiry, &self.readers).ok();
                 }
                 // If no thread can be had, the caretakers look after the heap until the next try.
                 heap.is_being_trimmed = heap.owner.is_some();

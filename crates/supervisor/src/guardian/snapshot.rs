@@ -44,11 +44,6 @@ impl Snapshot {
         self.heap.borrow_mut().give_up(self.fork, needed.gaps(&FAR_RANGE));
     }
 
-    pub fn empty_window(&mut self) {
-        self.trim_window(0);
-        self.window.iter().for_each(|window| cut_out(window, &FAR_RANGE));
-    }
-
     pub fn has(&self, range: &Range<usize>) -> bool {
         self.present.gaps(range).next().is_none()
     }

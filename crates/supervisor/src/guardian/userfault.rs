@@ -36,27 +36,6 @@ pub(crate) enum Filling<'a> {
     File,
 }
 
-/// The kernel puts each event there, so the standby sees one that the guardian has not lived to act on.
-fn last_event() -> *mut [u8; size_of::<uffd_msg>()] {
-    static PAGE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-        let access = libc::PROT_READ | libc::PROT_WRITE;
-        let flags = libc::MAP_SHARED | libc::MAP_ANONYMOUS | libc::MAP_POPULATE;
-        // SAFETY: it replaces nothing.
-        unsafe { libc::mmap(std::ptr::null_mut(), PAGE_BYTES, access, flags, -1, 0) }.expose_provenance()
-    });
-    std::ptr::with_exposed_provenance_mut(*PAGE)
-}
-
-pub(crate) fn forget_last_event() {
-    // SAFETY: only the guardian's own thread uses it.
-    unsafe { (*last_event()).fill(0) };
-}
-
-pub(crate) fn was_last_event_a_change() -> bool {
-    // SAFETY: the guardian has gone.
-    ![0, UFFD_EVENT_PAGEFAULT].contains(&u32::from(unsafe { (*last_event())[0] }))
-}
-
 impl Userfault {
     /// Whether its process has neither ended nor called `exec`.
     pub fn has_memory(&self) -> bool {
@@ -124,16 +103,15 @@ impl Userfault {
     /// It never waits.
     #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
     pub fn next_event(&self) -> Option<Event> {
-        // SAFETY: only the guardian's own thread uses it.
-        let bytes = unsafe { &mut *last_event() };
+        let mut bytes = [0_u8; size_of::<uffd_msg>()];
         self.0
-            .with(|userfault| rustix::io::read(userfault, &mut *bytes))
+            .with(|userfault| rustix::io::read(userfault, &mut bytes))
             .ok()?
             .ok()
             .filter(|&read_bytes| read_bytes == bytes.len())?;
         // SAFETY: a message is plain integers, and its event says which member of the union is meant.
         unsafe {
-            let message: uffd_msg = std::mem::transmute(*bytes);
+            let message: uffd_msg = std::mem::transmute(bytes);
             let range = message.arg.remove.start as usize..message.arg.remove.end as usize;
             Some(match u32::from(message.event) {
                 UFFD_EVENT_PAGEFAULT => Event::Fault {
