@@ -31,6 +31,19 @@ In the simulator: 120 lenders and forty jobs. *Source* is the part of a lost len
 For failures that are independent, the second must hit a partner before that has sent its part. That risk goes with the sum over the partners of their times, which is the lost bytes over a link's rate however they are spread.
 So spreading the sources leaves it as it was, and spreading the targets lowers it. Two racks that fail together lost data before, too.
 
+## On real lenders
+
+`tests/bugs/repair-comes-from-few-lenders`: 30 lenders of 256 MiB on emulated links, ten jobs, and five to nine kills in turn. The figure is a repair's time, over what eight even partners would need. The mark is a median of 2.
+
+| With | Median | Worst |
+|---|---|---|
+| Nothing | 3.5 | 6.1 |
+| Drafts, random targets and two pulls from each source; two runs | 2.4 and 2.0 | 3.7 |
+| Later tries evened too | 2.1 | 3.1 |
+| And strangers as targets, where under four partners have ample room | 1.5 | 3.2 |
+
+The other rows are one run each, so the mark is not met with certainty. Each repair leaves its sources' pairs less even for the next, and nothing evens them again.
+
 ## Wrong guesses
 
 - **Four rounds would do.** Jobs in lock step both hear of each other, and both move. With runs of a 16th of a lender at 85%, the source sent 0.25 after four or eight rounds, and 0.21 after sixteen.

@@ -1,6 +1,6 @@
 # One link carries most of a repair, while the other lenders idle
 
-**Status:** mended.
+**Status:** mended, but `tests/bugs/repair-comes-from-few-lenders` is so near its mark that it may still fail.
 
 **Found by:** a test from outside, at b145d9d3.
 

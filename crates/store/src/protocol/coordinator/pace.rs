@@ -92,6 +92,7 @@ impl Pace {
         let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
         // Slowness is relative to the others, so they must be the majority.
         let max_slow = peers.iter().filter(|(_, lender)| lender.is_up()).count().saturating_sub(1) / 2;
+        let is_a_lender_lost = peers.iter().any(|(_, lender)| !lender.is_up() && lender.has_copies());
         self.found.retain(|&peer, &mut at| peers.now < at + SLOW_FOR && !peers[peer].seems_dead());
         for peer in (0..).map(Peer).take(peers.iter().count()) {
             // One long wait must not count again in the periods after it.
@@ -101,7 +102,10 @@ impl Pace {
             let stands_out = || waits.keys().all(|&it| it == peer || time_of(it) + REVIEW_PERIOD < time_of(peer));
             // Relayed writes that are still queued neither convict nor acquit. An acquittal would fill that queue again.
             let is_undecided = is_awaited && waits[&peer].is_shared && before >= LAGS_TO_DOUBT;
+            // A repair fills its links, and the job's requests queue behind that.
+            let is_in_repair = is_a_lender_lost && peers[peer].pulls_in + peers[peer].pulls_out > 0;
             peers[peer].lags = match lags {
+                true if is_in_repair => before,
                 _ if is_undecided && !(lags && stands_out()) => before,
                 true => (before + 1).min(2 * LAGS_TO_DOUBT),
                 // Among several slow lenders the job waits for one after another. A lull acquits none of them.
@@ -283,6 +287,31 @@ mod tests {
             assert_eq!(review(true), []);
         }
         assert_eq!([review(false), review(false)], [vec![], vec![Peer(0)]]);
+    }
+
+    /// Lender 0 is late in each period, and the others are not.
+    fn slow_after_late_periods(mut peers: Peers) -> Vec<u32> {
+        let (mut pace, lenders) = (Pace::default(), peers.iter().count());
+        let wait = |time| Wait { time, bytes: 1 << 20, trips: 1, is_shared: false };
+        for _ in 0..12 {
+            for peer in (0..).map(Peer).take(lenders) {
+                pace.handle_wait(peer, wait(if peer.0 == 0 { REVIEW_PERIOD } else { REVIEW_PERIOD / 50 }));
+            }
+            pace.review(&mut peers);
+        }
+        slow(&peers)
+    }
+
+    #[test]
+    fn the_source_of_a_repair_is_not_found_slow() {
+        let slow_with = |pulls_out| {
+            let mut peers = Peers::with_lenders(&[1; 8]);
+            peers.charge(Peer(7), 0);
+            peers.handle_loss(Peer(7), Loss::Refused);
+            peers[Peer(0)].pulls_out = pulls_out;
+            slow_after_late_periods(peers)
+        };
+        assert_eq!([0, 2].map(slow_with), [vec![0], vec![]]);
     }
 
     #[test]

@@ -35,12 +35,13 @@ impl Replicas {
         }
     }
 
-    /// Ends a repair that writes are waiting for, if the lost copy is back. It has missed none of them, so a fence is all that it needs.
-    /// That is done once, or the slab would never leave a lender that comes and goes.
+    /// Ends a repair if the lost copy is back. It has missed no write, so a fence is all that it needs.
+    /// That is done once, and once more for writes that are waiting, or the slab would never leave a lender that comes and goes.
     pub(super) fn call_off_needless_repair(&mut self, peers: &mut Peers) {
         let is_repair = self.change.as_ref().is_some_and(|change| peers.one_per_host(change.kept.clone()).len() < 2);
-        if is_repair && self.is_urgent && !self.was_called_off && self.hosts_in_reach(peers) >= 2 {
-            self.was_called_off = true;
+        let may_call_off = self.called_off.is_none_or(|was_urgent| self.is_urgent && !was_urgent);
+        if is_repair && may_call_off && self.hosts_in_reach(peers) >= 2 {
+            self.called_off = Some(self.is_urgent);
             self.abort(peers);
         }
     }
@@ -262,7 +263,7 @@ impl Replicas {
             new.end(peers);
             kept.push(new.target);
             self.failed_pulls = 0;
-            self.was_called_off = false;
+            self.called_off = None;
         }
         self.floor = self.epoch;
         let dropped = self.copies.iter().filter(|peer| !kept.contains(peer));
@@ -315,6 +316,20 @@ mod tests {
             slab.change.take().is_some_and(|change| change.new.is_some())
         });
         assert_eq!(goes_on, [false, true]);
+    }
+
+    #[test]
+    fn a_repair_that_no_write_waits_for_is_called_off_once_too() {
+        let (mut peers, id) = (Peers::with_lenders(&[1; 3]), SlabId(0));
+        let mut slab = Replicas::new(id, 0, (0..2).map(Peer).collect(), Standbys::new(id, 0));
+        let goes_on = [false, false, true, true].map(|is_urgent| {
+            let new = slab.order(Peer(0), Peer(2), Claim::Unpromised, &peers);
+            slab.start([Peer(0)].into_iter().collect(), Some(new), &mut peers);
+            slab.is_urgent = is_urgent;
+            slab.plan(&mut peers, &mut fastrand::Rng::with_seed(1));
+            slab.change.take().is_some_and(|change| change.new.is_some())
+        });
+        assert_eq!(goes_on, [false, true, false, true]);
     }
 
     #[test]

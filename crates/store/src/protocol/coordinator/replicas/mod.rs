@@ -115,8 +115,8 @@ pub(super) struct Replicas {
     /// The lenders that have had no room for it, until a [review](Self::review) forgets that.
     refusals: Vec<Peer>,
     failed_pulls: u32,
-    /// A repair has been called off, and no new copy has been made since.
-    was_called_off: bool,
+    /// If a repair has been called off, and no new copy has been made since: whether writes were waiting for the latest.
+    called_off: Option<bool>,
     rests_until: Duration,
     /// Since it last had all its copies in reach, the time in which nothing could be done for it, as of `planned_at`.
     hopeless_for: Duration,
@@ -150,7 +150,7 @@ impl Replicas {
             entrusted: Copies::new(),
             refusals: Vec::new(),
             failed_pulls: 0,
-            was_called_off: false,
+            called_off: None,
             rests_until: Duration::ZERO,
             hopeless_for: Duration::ZERO,
             planned_at: None,

@@ -15,6 +15,8 @@ const MAX_PULLS_PER_LENDER: usize = 2;
 const MAX_REPAIRS_PER_SOURCE: usize = MAX_PULLS_PER_LENDER + 1;
 /// A sixteenth, as [`Lender::emptiness`] counts.
 const AMPLE_EMPTINESS: u64 = 1 << 12;
+/// None of a source's partners gets more than one in so many of its repairs, while strangers have ample room for the rest.
+const MIN_TARGETS: usize = 4;
 
 /// Which of a target's memory a new copy would take.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,14 +105,23 @@ impl Replicas {
             candidates.filter_map(|(peer, lender)| Some((peer, lender, self.memory_on(peer, purpose, peers)?)));
         let candidates = candidates.filter(|&(peer, ..)| self.may_move_to(peer, others, peers));
         let is_shunned = |lender: &Lender| peers.now < lender.shunned_until;
+        let is_partner = |lender: &Lender| others.iter().any(|it| lender.partners.contains(it));
+        let prefers_partners = match purpose {
+            Purpose::Repair => {
+                let ample = candidates.clone().filter(|(_, lender, _)| lender.emptiness() >= AMPLE_EMPTINESS);
+                let partners = ample.clone().filter(|(_, lender, _)| is_partner(lender)).count();
+                partners >= MIN_TARGETS || ample.count() == partners || rng.usize(..MIN_TARGETS) < partners
+            }
+            Purpose::Speed => self.wanted == 2,
+            Purpose::Drain | Purpose::LastDrain(_) => true,
+        };
         let target = candidates.min_by_key(|&(peer, lender, memory)| {
             // All the jobs on a lost, draining or hot lender move at once, and know nothing of each other's pulls. If each took the
             // emptiest, one link would carry it all. So emptiness counts only where room is short.
             let emptiness = if purpose == Purpose::Speed { 0 } else { lender.emptiness().min(AMPLE_EMPTINESS) };
             let is_last_resort =
                 (memory == Memory::PromisedToOthers, lender.member.draining, leaves_one_rack(peer), lender.is_slow);
-            let is_no_partner = (purpose != Purpose::Speed || self.wanted == 2)
-                && !others.iter().any(|it| lender.partners.contains(it));
+            let is_no_partner = prefers_partners && !is_partner(lender);
             (is_shunned(lender), is_last_resort, is_no_partner, lender.pulls_in, Reverse(emptiness), rng.u32(..))
         });
         match target {
