@@ -9,7 +9,7 @@
 - **Fix:** a lender takes a half-made copy off its count when it drops it. The allocation goes by the highest count of all its rounds, so bytes that only come again prolong nothing.
   Each round has a mark of its own besides, or it would be cut short while it makes up for the last.
   And once the cluster has changed more than four times with no room gained, no bytes prolong the wait at all.
-- **A wrong guess:** that the first part would do. It passed in the simulator, and the reproducer still had no answer after eight minutes. A trace showed the highest count creeping up, by 24 KiB at a time.
+- **A wrong guess:** that the first part would do. Its story, `…keep_breaking_off`, passes even without it, and the reproducer still had no answer after eight minutes. A trace showed the highest count creeping up, by 24 KiB at a time.
   Some empty slabs did reach the pausing lenders, and were repaired elsewhere at the next pause, and both moves were whole copies. Each return of a lender also began the effort afresh, so its fruitless rounds never added up.
-- **Tests:** in the simulator, `…keep_breaking_off` and `…keep_pausing` in `slow_moves.rs`; on real processes, `tests/bugs/allocation-waits-on-beside-lenders-that-keep-pausing`.
+- **Tests:** `…keep_pausing` in the simulator's `slow_moves.rs`, and `bytes_of_a_copy_that_is_dropped…`. On real processes, `tests/bugs/allocation-waits-on-beside-lenders-that-keep-pausing` is now refused after 298 s.
 - **Cost:** after a move has broken off, the next ones must bring more than it had within the allocation's timeout. It is refused otherwise, although they might have ended. So it is if five lenders come or go during one round of slow moves.

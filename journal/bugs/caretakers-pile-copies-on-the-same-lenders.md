@@ -7,7 +7,7 @@
   A crash then left 12 MiB with one copy, beside 64 MiB that were free, until the job woke.
 - **Cause:** when a paused lender returns, each of its slabs has three equal copies. Caretakers kept the two on the lowest ids, which is the same order for every slab.
 - **Fix:** a clone remembers whose copy it was made to replace, and goes if that is back. Next, the job's own copies come before clones. So the placement returns to the one that had room for every repair. A lot for each slab decides what is left.
-- **Tests:** in the simulator, `a_suspended_jobs_copies_are_where_it_placed_them…`; on real processes, `tests/bugs/caretakers-pile-copies-on-the-same-lenders`.
+- **Tests:** in the simulator, `a_suspended_jobs_copies_are_where_it_placed_them…`, seen to fail without the fix; on real processes, `tests/bugs/caretakers-pile-copies-on-the-same-lenders`.
 - **Cost:** a few bytes for each copy in a stock.
 
 The lot alone would spread the copies, but at random, and caretakers move none for a standby's sake. Preferring the job's copies alone would not do after a real loss, when a clone's own lender pauses.

@@ -945,6 +945,18 @@ mod tests {
     }
 
     #[test]
+    fn bytes_of_a_copy_that_is_dropped_half_made_no_longer_count_as_arrived() {
+        let mut ledger = ledger_with_slab(1);
+        assert!(starts_pull(&mut ledger, 2, None));
+        let copy = Arc::clone(ledger.copy(JOB, SlabId(2)).unwrap());
+        ledger.count_arrival(&copy, 100);
+        assert_eq!(ledger.books(JOB).arrived_bytes, 100);
+        run(&mut ledger, Command::Free { slab: SlabId(2), floor: None });
+        ledger.count_arrival(&copy, 100);
+        assert_eq!(ledger.books(JOB).arrived_bytes, 0);
+    }
+
+    #[test]
     fn a_finished_copy_keeps_no_notes_of_pieces_that_never_had_to_land() {
         let mut ledger = ledger_with_slab(1);
         assert!(starts_pull(&mut ledger, 2, None));
