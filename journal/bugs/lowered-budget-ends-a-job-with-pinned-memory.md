@@ -14,6 +14,6 @@
 
 **Fix.** Orders and a ceiling's giving back both wait for a measure, and stop at what was reached. Under a ceiling, a job that is beyond its budget grows to hold what it cannot evict. Pinned memory [no longer ends any job](pinned-memory-ends-the-job.md).
 
-**Test.** `budgets.rs`: `an_order_stops_at_pinned_memory…` and `under_a_ceiling_a_job_grows…`; one in `growth.rs`.
+**Test.** `budgets.rs`: `an_order_stops_at_pinned_memory…` and `under_a_ceiling_a_job_grows…`; one in `growth.rs`. The giving back takes a minute to show, so its reproducer stays in `tests/bugs`.
 
 **Cost.** A job that is ordered below its pinned memory crawls for 5 s.

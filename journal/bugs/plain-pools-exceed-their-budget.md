@@ -29,6 +29,7 @@ Peaks of the proportional sizes in MiB, sampled from outside, with TLS, in singl
 - **Test:** `budgets.rs`: `children_that_read_their_parents_heap…` and `workers_that_write_over_their_parents_heap…`; one in `governor/src/processes.rs`.
 - **Cost:** none showed in these pools' times. Children that read a table at random have less of it than when they took it beyond the budget, and so has a far process beside a local one of over half of the budget.
   A window needs some tenths of a second to grow past 24 MiB. After a fork, the parent may have to fetch up to 32 MiB for each living child again.
+  Children become workers sooner, and then need room on the lenders: twelve that each rewrite 38 MiB in a budget of 640 reserved 798 MiB for 462, and stayed at 498 MiB for 741.
 
 **What is left.** Two sorting workers in 200 MiB and three of pandas in 192 are starved, and so get 32 MiB of cache each beyond the budget, with a warning. The other choice is a crawl.
 In the pandas job 57 MiB are pages that the workers have inherited and hardly use. Leaving them a sixteenth of the budget in place of a quarter would save 36 of its 74 MiB of excess, by that sum.

@@ -12,7 +12,7 @@ struct Holder {
 
 impl Holder {
     fn start(options: &[&str]) -> Self {
-        let cluster = Cluster::start(3, "768MiB");
+        let cluster = Cluster::start(3, "640MiB");
         let job = cluster.run(&[&["--name=holder"], options].concat(), Program::compile("holder.c", &[]).stock).start();
         Self { job, cluster }
     }
@@ -103,10 +103,10 @@ fn children_that_read_their_parents_heap_take_their_room_from_its_cache() {
 
 #[test]
 fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
-    let mut holder = Holder::start(&["--local-memory=400MiB"]);
-    holder.hold("table 420");
-    holder.hold("writers 6");
-    wait_until("the job to fit", || holder.size_mib() <= 400);
+    let mut holder = Holder::start(&["--local-memory=640MiB"]);
+    holder.hold("table 456");
+    holder.hold("writers 12");
+    wait_until("the job to fit", || holder.size_mib() <= 640);
     holder.job.finish().success();
 }
 
@@ -174,13 +174,9 @@ fn a_job_that_pins_more_than_its_budget_warns_and_goes_on() {
 }
 
 #[test]
-fn under_a_ceiling_a_job_grows_to_hold_its_pinned_memory() {
-    if !may_pin() {
-        return;
-    }
+fn under_a_ceiling_a_job_grows_to_hold_what_it_cannot_evict() {
     let mut holder = Holder::start(&["--local-memory=48MiB", "--local-memory-max=1GiB"]);
-    holder.hold("pinned 100");
-    holder.hold("table 100");
+    holder.hold("global 100");
     wait_until("the budget to hold the job", || holder.size_mib() <= holder.budget_mib());
     holder.job.finish().success();
 }
