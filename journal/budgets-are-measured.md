@@ -32,3 +32,22 @@ A ceiling's giving back goes the same way, and one that stops short is tried fou
 ## What is still sized at a program's start
 
 The shared cache, the sockets' buffers, the number of fault handlers, the addresses of the pool and of the break. None can break an order: they are measured, or give their memory back.
+But a shared cache that was sized for many cores may not fit a budget that has fallen far, and its loops then go by page faults. To shrink it, its clock hand could skip the ring's last blocks, which keeps tags unique. That is not built.
+
+## Results
+
+Each was lowered to a sixteenth while it ran, raised, and lowered again, with TLS on four busy cores. All twelve orders were met, and every job ended with status 0.
+
+| Program | Lowered to, MiB | Size before, MiB | Seconds for the command | Peak in the next 2 s, MiB |
+|---|---|---|---|---|
+| A Python dictionary | 96 | 362, 350 | 0.6, 0.7 | 78, 78 |
+| numpy | 100 | 502, 504 | 0.9, 0.7 | 81, 81 |
+| polars | 150 | 516, 649 | 0.5, 0.6 | 123, 125 |
+| DuckDB | 150 | 971, 954 | 1.3, 0.5 | 128, 126 |
+| A script with `sort` | 100 | 234, 281 | 0.6, 0.4 | 73, 77 |
+| A pool of two that read | 200 | 536, 934 | 0.7, 0.8 | 189, 154 |
+
+## Two leads
+
+- **polars refused memory under a ceiling** did not repeat: a join with a stock peak of 764 MiB, beside 1.5 GiB of room. But from 100 MiB it had not ended after 60 s. Beside a build on the same cores it took 440,000 faults in 70 s, and was never called thrashing, so its budget never grew. That is so before this change too.
+- **`budget-falls-far`** held, and fetched 11.3 GB in one run, with 22% of its inserts on page faults. So that share is not why it fetches more than the 6.1 GB of b145d9d3. The last 3 GB came after the inserts had all but ended. The cause is still unknown.

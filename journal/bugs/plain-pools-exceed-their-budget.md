@@ -31,6 +31,8 @@ Peaks of the proportional sizes in MiB, sampled from outside, with TLS, in singl
   A window needs some tenths of a second to grow past 24 MiB. After a fork, the parent may have to fetch up to 32 MiB for each living child again.
   Children become workers sooner, and then need room on the lenders: twelve that each rewrite 38 MiB in a budget of 640 reserved 798 MiB for 462, and stayed at 498 MiB for 741.
 
+**A wrong guess:** that the agent's count of small children would do for the last cause. Twelve children wrote 38 MiB each before its next look, in one run of four, and the job peaked at 702 MiB in 640. They now also go by the guardian's count.
+
 **What is left.** Two sorting workers in 200 MiB and three of pandas in 192 are starved, and so get 32 MiB of cache each beyond the budget, with a warning. The other choice is a crawl.
 In the pandas job 57 MiB are pages that the workers have inherited and hardly use. Leaving them a sixteenth of the budget in place of a quarter would save 36 of its 74 MiB of excess, by that sum.
 It was not built: a pool that shares a table of that size would then read it through one window each.

@@ -8,7 +8,9 @@ pub const LEAST_WINDOW_BYTES: u64 = 24 << 20;
 /// The large windows of children that have no heap of their own. Together they take part in the division of the budget, like one process.
 #[repr(C)]
 pub struct Windows {
-    /// How many there are. The guardian writes this and the next three.
+    /// How many processes the guardian serves, with a window of any size. It writes this and the next four.
+    pub served: AtomicU64,
+    /// How many large ones there are.
     pub count: AtomicU64,
     /// What they hold together.
     pub held_bytes: AtomicU64,

@@ -48,7 +48,10 @@ fn look(parent: &Job) -> bool {
         let _ = File::open("/proc/self/pagemap").and_then(count);
     }
     LAST.set(Some((mark, Instant::now() + SHORTEST_PAUSE.max(PAUSE_FACTOR * start.elapsed()), counted_at)));
-    let children = parent.place.job_state.small_children.load(Relaxed) as usize;
+    // The guardian knows of a child at once, but only if it serves that. The agent finds all, later.
+    let job_state = parent.place.job_state;
+    let served = usize::try_from(job_state.windows.served.load(Relaxed)).unwrap_or(0);
+    let children = served.max(job_state.small_children.load(Relaxed) as usize);
     bytes > LEAST_BYTES.max(parent.budget_bytes() / BUDGET_DIVISOR.max(CROWD_DIVISOR * children))
 }
 

@@ -43,6 +43,7 @@ impl Guardian {
             }
         }
         let (windows, count) = (&self.job_state.windows, large.len() as u64);
+        windows.served.store(self.descendants.len() as u64, SeqCst);
         windows.count.store(count, SeqCst);
         windows.held_bytes.store(large.values().sum(), SeqCst);
         windows.most_bytes.store(count * self.most_window_bytes(), SeqCst);

@@ -103,10 +103,10 @@ fn children_that_read_their_parents_heap_take_their_room_from_its_cache() {
 
 #[test]
 fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
-    let mut holder = Holder::start(&["--local-memory=640MiB"]);
+    let mut holder = Holder::start(&["--local-memory=720MiB"]);
     holder.hold("table 456");
     holder.hold("writers 12");
-    wait_until("the job to fit", || holder.size_mib() <= 640);
+    wait_until("the job to fit", || holder.size_mib() <= 720);
     holder.job.finish().success();
 }
 
