@@ -30,6 +30,7 @@ Peaks of the proportional sizes in MiB, sampled from outside, with TLS, in singl
 - **Cost:** none showed in these pools' times. Children that read a table at random have less of it than when they took it beyond the budget, and so has a far process beside a local one of over half of the budget.
   A window needs some tenths of a second to grow past 24 MiB. After a fork, the parent may have to fetch up to 32 MiB for each living child again.
   Children become workers sooner, and then need room on the lenders: twelve that each rewrite 38 MiB in a budget of 640 reserved 798 MiB for 462, and stayed at 498 MiB for 741.
+  On lenders that were sized for the parent's table alone, what they adopted filled the cluster, and a worker's next small `malloc` was refused. That job used to pass, beyond its budget.
 
 **A wrong guess:** that the agent's count of small children would do for the last cause. Twelve children wrote 38 MiB each before its next look, in one run of four, and the job peaked at 702 MiB in 640. They now also go by the guardian's count.
 

@@ -12,7 +12,10 @@ struct Holder {
 
 impl Holder {
     fn start(options: &[&str]) -> Self {
-        let cluster = Cluster::start(3, "640MiB");
+        Self::start_on(Cluster::start(3, "512MiB"), options)
+    }
+
+    fn start_on(cluster: Cluster, options: &[&str]) -> Self {
         let job = cluster.run(&[&["--name=holder"], options].concat(), Program::compile("holder.c", &[]).stock).start();
         Self { job, cluster }
     }
@@ -103,7 +106,8 @@ fn children_that_read_their_parents_heap_take_their_room_from_its_cache() {
 
 #[test]
 fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
-    let mut holder = Holder::start(&["--local-memory=720MiB"]);
+    // The workers' copies need as much room again as the table.
+    let mut holder = Holder::start_on(Cluster::start(5, "640MiB"), &["--local-memory=720MiB"]);
     holder.hold("table 456");
     holder.hold("writers 12");
     wait_until("the job to fit", || holder.size_mib() <= 720);
