@@ -31,3 +31,13 @@ The agent had 1.4 GiB, nearly all of it glibc's arenas. Under a limit it now has
 - **With a hard limit on the stack too,** the libraries' range cannot be reserved, so code that is loaded later could set a handler unseen. Tuned loops are then off.
 
 The shares are guesses, not measurements. Speed under a limit was not measured.
+
+## What was tried
+
+| Limit | A Python job with a forked worker and a step |
+|---|---|
+| `-v` of 2 GiB; or `-v` and `-d` of 3.8 GiB with a hard stack | Right, but the worker stayed local. By the sums it then had only the little that was not reserved, so such a child now gives up the far addresses that it has not inherited |
+| `-v` of 8 GiB | Right, and all were far |
+
+Under 7.6 GiB, a numpy array of 1.3 GiB and a pool of two were right. With `--local-memory 4GiB`, the parent's peak was 0.94 GiB.
+Neither `prlimit` reproducer passes: their limits arrive when the addresses have been reserved.

@@ -6,7 +6,7 @@
 - **How it showed:** `py-spy` printed its heading and no frame. The job stood still, and went on rightly once `py-spy` was killed.
 - **Cause:** it stops every thread by `ptrace`, the handlers of faults among them, and then reads by `process_vm_readv`. That call waits for its fault, where gdb's reads fail.
 - **Fix:** the agent [looks for that deadlock](../../crates/supervisor/src/agent/watch/stuck_tracers.rs): a tracer that holds one of the runtime's threads, and has slept for 2 s in one `process_vm_readv` or `process_vm_writev` on that process.
-  It writes why on the tool's standard error, and kills it. That holds for any tool, and for steps too.
+  It writes why on the tool's standard error, and kills it. That holds for any tool, and for steps too. The real `py-spy dump` was killed after 2 s, and the job then ran at its usual pace.
 - **Test:** `a_tool_that_stops_every_thread_and_reads_evicted_memory_does_not_freeze_the_job`; it hangs without the fix. `tests/bugs/py-spy-freezes-the-job` still demands the stack, and is expected to fail.
 - **Cost:** the agent reads one more file of `/proc` at each look at a process.
 - **What is left:** the tool prints no stack. And the agent can neither inspect nor kill another user's tool, as under `sudo`, nor inspect a stranger under Yama. The job then stands still as before.
