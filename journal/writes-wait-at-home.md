@@ -18,7 +18,7 @@ are those of any other write. Hence readers, releases, syncs and forks wait for 
 **Dirty pages stay mapped.** The first plan was to hold their write-backs too, outside the window. But a page in flight cannot be mapped, and a random writer soon touches one again. So eviction passes over such lines, and a write-back that was in flight
 is *withdrawn*: it takes the path of a write that has failed under a sync, and its pages come back dirty. Two things make that safe.
 
-- The write may still land. So it is withdrawn only once the route says that a fence comes before the next write, of any lane.
+- The write may still land. So it is withdrawn only once the route says that a fence comes before the next write, of any lane. That rests on reasoning: without the rule, the 400 worlds of the short test still pass.
 - A sync may have counted on it. So a sync begins again if any write was withdrawn meanwhile. Its own writes never are.
 
 ## What else stood in the way
