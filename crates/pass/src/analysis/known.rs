@@ -183,6 +183,17 @@ impl Known {
         TABLE.iter().find(|(_, patterns)| patterns.iter().any(matches)).map(|&(known, _)| known)
     }
 
+    /// Whether it reads or writes a stream, and so calls whatever fills or empties that stream's buffer.
+    pub fn uses_a_stream(self) -> bool {
+        use Known::*;
+        let is_extraction = matches!(self, ExtractInteger(_) | ExtractFloat(_));
+        let extractions =
+            [ExtractLine, ExtractWord, ExtractBytes, ExtractCharacter, GetCharacter, PeekCharacter, Ignore];
+        is_extraction
+            || extractions.contains(&self)
+            || [WriteToStream, ReadLine, ReadLineToBlock, ScanFile].contains(&self)
+    }
+
     /// What a direct call calls, even if this module defines it.
     pub fn called_by(call: Value) -> Option<Self> {
         Self::named(&call.callee().map(Function::name)?)

@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use petgraph::{algo::kosaraju_scc, graphmap::DiGraphMap, visit::Dfs, visit::Reversed, visit::Walker};
 
 use super::entries::ON_ANY_STACK;
-use super::{IN_CYCLE, guards::guards, keep_frames, limit_frames, may_call_back, may_recurse, plain};
+use super::{CALLS_BACK, IN_CYCLE, guards::guards, keep_frames, limit_frames, may_call_back, may_recurse, plain};
+use crate::analysis::known::Known;
+use crate::ir::Function;
 use crate::module::Module;
 
 /// Stands for every call through a pointer, and for all code without bitcode. It may call whatever it can name or be handed.
@@ -13,6 +15,10 @@ const OUTSIDE: &str = "";
 
 /// Stands for what every [guard](super::guards) calls.
 const GUARD: &str = "\0";
+
+/// How the symbols end of the members by which a `std::streambuf` is filled or emptied.
+const STREAM_BUFFER_MEMBERS: [&str; 6] =
+    ["9underflowEv", "5uflowEv", "6xsgetnEPcl", "8overflowEi", "6xsputnEPKcl", "4syncEv"];
 
 /// What one module says about calls, by the symbols of their two ends.
 #[derive(Default)]
@@ -23,6 +29,9 @@ pub struct Calls {
     unseen: HashSet<String>,
     /// Whoever holds a handle may resume these.
     coroutines: HashSet<String>,
+    /// The known functions of streams that it imports. They lead outside if the program has streams of its own.
+    stream_users: HashSet<String>,
+    has_own_stream: bool,
 }
 
 impl Calls {
@@ -34,6 +43,8 @@ impl Calls {
             if function.has_its_address_taken() {
                 calls.edges.insert((OUTSIDE.into(), function.name()));
             }
+            calls.stream_users.extend(uses_a_stream(function).then(|| function.name()));
+            calls.has_own_stream |= makes_a_stream(function);
             if !function.is_defined() || function.is_imported() {
                 continue;
             }
@@ -50,6 +61,16 @@ impl Calls {
     }
 }
 
+fn uses_a_stream(function: Function) -> bool {
+    !function.is_defined() && Known::named(&function.name()).is_some_and(Known::uses_a_stream)
+}
+
+/// Whether a function shows that some stream is served by the program's own code.
+fn makes_a_stream(function: Function) -> bool {
+    let (name, is_own) = (function.name(), function.is_defined() && !function.is_imported());
+    name == "fopencookie" || is_own && STREAM_BUFFER_MEMBERS.iter().any(|member| name.ends_with(member))
+}
+
 /// Their symbols. Local functions of one name count as one.
 pub struct Cycles {
     members: HashSet<String>,
@@ -57,13 +78,17 @@ pub struct Cycles {
     guarded: HashSet<String>,
     /// Those that a call from [`OUTSIDE`] may lead to, as the start of a fiber is.
     on_any_stack: HashSet<String>,
+    has_own_stream: bool,
 }
 
 impl Cycles {
     /// Finds the cycles among the calls of all modules. Code without bitcode can name the `exposed` symbols.
     pub fn new(modules: &[Calls], exposed: &HashSet<String>) -> Self {
         let defined: HashSet<_> = modules.iter().flat_map(|calls| &calls.defined).collect();
-        let unseen = modules.iter().flat_map(|calls| &calls.unseen).filter(|name| !defined.contains(name));
+        let has_own_stream = modules.iter().any(|calls| calls.has_own_stream);
+        let stream_users = modules.iter().flat_map(|calls| &calls.stream_users).filter(|_| has_own_stream);
+        let unseen =
+            modules.iter().flat_map(|calls| &calls.unseen).chain(stream_users).filter(|name| !defined.contains(name));
         let edges = modules.iter().flat_map(|calls| &calls.edges).map(|(caller, callee)| (&**caller, &**callee));
         let mut graph = DiGraphMap::<_, ()>::from_edges(edges);
         let guard = graph.add_node(GUARD);
@@ -74,7 +99,7 @@ impl Cycles {
         graph.extend(modules.iter().flat_map(|calls| &calls.coroutines).map(|name| (OUTSIDE, &**name)));
         let outside = graph.add_node(OUTSIDE);
         let on_any_stack = Dfs::new(&graph, outside).iter(&graph).map(str::to_owned).collect();
-        Self { members: groups.flatten().map(str::to_owned).collect(), guarded, on_any_stack }
+        Self { members: groups.flatten().map(str::to_owned).collect(), guarded, on_any_stack, has_own_stream }
     }
 
     /// How many functions may be on the stack when the program measures its depth.
@@ -94,9 +119,16 @@ impl Cycles {
         }
     }
 
+    fn mark_those_that_call_back(&self, module: &Module) {
+        for function in module.unit().functions().into_iter().filter(|&it| self.has_own_stream && uses_a_stream(it)) {
+            function.set_string_attribute(CALLS_BACK, "true");
+        }
+    }
+
     /// Keeps the stock build's frames in a module that is only compiled again.
     pub fn keep_frames(&self, module: &Module) {
         self.mark_those_on_any_stack(module);
+        self.mark_those_that_call_back(module);
         keep_frames(module);
         self.keep_guarded(module);
     }
@@ -104,6 +136,7 @@ impl Cycles {
     /// Does what [`limit_frames`] does, and knows the cycles that leave the module too.
     pub fn limit_frames(&self, module: &Module) {
         self.mark_those_on_any_stack(module);
+        self.mark_those_that_call_back(module);
         limit_frames(module);
         for function in module.unit().definitions() {
             if may_recurse(function) && self.members.contains(&function.name()) {

@@ -32,6 +32,8 @@ const LIMIT: &str = "inline-max-stacksize";
 const MAY_RECURSE: &str = "farside-may-recurse";
 const LINK_INLINES: &str = "farside-link-inlines";
 const IN_CYCLE: &str = "farside-in-cycle";
+/// Marks a known function that may call this program back, as the program has streams of its own.
+const CALLS_BACK: &str = "farside-calls-back";
 
 /// Gives each function that may recurse its limit. Call it before anything is inlined, and before the module is cut.
 pub fn limit_frames(module: &Module) {
@@ -146,8 +148,9 @@ fn recursive(unit: Unit) -> Vec<(Function, bool)> {
 /// Whether a call leads to code that this module does not hold, and that may call into it.
 fn may_call_back(call: Value) -> bool {
     let is_unseen = |callee: Function| !callee.is_defined() && !callee.is_intrinsic() || callee.is_interposable();
+    let is_marked = call.callee().is_some_and(|callee| !callee.string_attribute(CALLS_BACK).is_empty());
     !call.called_value().is_inline_assembly()
         && call.call_attribute("noreturn").is_none()
-        && Known::imported_by(call).is_none()
+        && (is_marked || Known::imported_by(call).is_none())
         && call.callee().is_none_or(is_unseen)
 }

@@ -444,6 +444,13 @@ fn a_guard_on_the_depth_trips_no_earlier_than_in_the_stock_build() {
 }
 
 #[test]
+fn a_recursion_through_a_streams_own_buffer_fits_its_stack() {
+    for read in ["-DREAD=stream.peek()", "-DREAD=stream.get()", "-DREAD=stream.ignore().gcount()"] {
+        assert_same_locally(&Program::compile("same/refilling.cpp", &[read]), &["5"], &["50000"]);
+    }
+}
+
+#[test]
 fn a_recursion_stays_within_a_guard_that_cannot_be_seen() {
     let hidden =
         "-D__builtin_frame_address(level)=({ char *at = __builtin_frame_address(0); __asm__(\"\" : \"+r\"(at)); at; })";
