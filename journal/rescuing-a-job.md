@@ -79,7 +79,4 @@ The last rehearsal took one second, mostly to import pandas, and the verdict say
 
 **A wrong guess:** that the reservation grows with the input. Arrow's allocator maps a GiB at once, and ten times that was asked for. Now only as much as one and a half times the data is scaled.
 That rule was chosen on these three jobs, and its column is computed from their rehearsals. Two rehearsals of different sizes would tell the fixed part from the rest, but a user seldom has two inputs.
-
-## Not done
-
-The warning still advises tuning a package that is tuned already, with "if you have not". The agent does not know which extensions are.
+That rule named too little for other jobs, and [has been replaced](forecasts-that-hold.md).

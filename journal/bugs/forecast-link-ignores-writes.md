@@ -1,6 +1,6 @@
 # The link that `farside rehearse --scale` names leaves out all writes
 
-**Status:** open. Its reproducer is `tests/bugs/forecast-link-ignores-writes`.
+**Status:** mended.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -13,6 +13,11 @@ On such a link, by `--job-bandwidth`, it has not ended at its deadline of 40 s. 
 
 **Cause** (confirmed). `crates/cli/src/commands/rehearse/forecast.rs:86` uses `fetched_bytes` alone.
 
-**A fix of the kind.** Take the greater of that and half of `written_bytes`, as the page on sizing does.
+**Fix.** The link carries what was read plus one copy of what was written, since a job may do those one after the other. The figure is rounded up, and is never 0.0.
+It comes from the lenders' counters: [the job's statistics lack](../forecasts-that-hold.md) what forked children read of their parent's memory, and steps that outlive the first process.
+
+**Test.** `a_forecasts_link_carries_what_a_forked_child_reads`, `a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes`, and the reproducer `tests/bugs/forecast-link-ignores-writes`.
+
+**Cost.** A job that reads and writes at once is named up to twice the link that it needs.
 
 **At 902e5cdf.** There is no forecast.

@@ -1,6 +1,6 @@
 # `farside rehearse --scale` names too small a `--reserve`, and the real job dies
 
-**Status:** open. Its reproducer is `tests/bugs/forecast-reserves-too-little`.
+**Status:** mended.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -13,6 +13,10 @@ On lenders that hold 2371, an allocation is refused, and pandas dies of SIGSEGV.
 
 **Cause** (confirmed). `crates/cli/src/commands/rehearse/forecast.rs:17,83` takes all beyond 1.5 times the data for fixed, without a bound, and without saying so.
 
-**A fix of the kind.** Scale all but what is known to be fixed, such as Arrow's first GiB. Or measure two sizes.
+**Fix.** All of the reservation grows, and by the next power of two, since a table that doubles may be just about to. [The options and the runs](../forecasts-that-hold.md) are on their own page.
+
+**Test.** `a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes`, and the reproducer `tests/bugs/forecast-reserves-too-little`.
+
+**Cost.** A job whose allocator maps a fixed amount ahead is asked to reserve too much. The verdict says so.
 
 **At 902e5cdf.** There is no forecast.

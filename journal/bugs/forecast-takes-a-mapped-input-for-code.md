@@ -1,6 +1,6 @@
 # `rehearse --scale` takes a mapped input for code, and its budget makes the real job thrash
 
-**Status:** open. Its reproducer is `tests/bugs/forecast-takes-a-mapped-input-for-code`.
+**Status:** mended.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -13,6 +13,11 @@ That run thrashes, and is stopped at its deadline of 80 s. With the file read in
 
 **Cause** (confirmed). `crates/cli/src/commands/rehearse/sizes.rs:32` counts peak `RssFile` as code, which `curve.rs:43` and `forecast.rs:81` hold fixed. In the far runs the heap uses that room, so the row "9%" really has 25% local. The forecast does not scale it.
 
-**A fix of the kind.** Count only executable files as fixed, and only what the far run kept of them: cold code is given back too. A forecast is also printed after "cannot tell".
+**Fix.** A file of which nothing is mapped as code is input, and grows. So does all the room that the data really had in the far run, which is measured. [See the runs](../forecasts-that-hold.md).
+A rehearsal that says that it cannot tell names no figure.
+
+**Test.** `a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes`, `a_rehearsal_that_cannot_tell_gives_no_forecast`, and the reproducer `tests/bugs/forecast-takes-a-mapped-input-for-code`. That passed once on the old code, on a busy machine; the first test does not depend on timing.
+
+**Cost.** The rehearsal reads a process's `maps` whenever another MiB of its files is resident. No job pays anything.
 
 **At 902e5cdf.** There is no forecast.

@@ -1,6 +1,6 @@
 # A slow Python job blames the line at which another thread sleeps
 
-**Status:** open. Its reproducer is `tests/bugs/slow-line-is-a-sleeping-threads`.
+**Status:** mended.
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -13,6 +13,14 @@ In a notebook under papermill the costliest line was ipykernel's `parentpoller.p
 
 **Cause** (confirmed by the control). `crates/supervisor/src/agent/watch/python.rs:70,79` gives a thread without Python frames the place of the *first* Python thread, which is the newest. Line 111 passes over only those that wait in `threading.py`.
 
-**A fix of the kind.** Prefer the thread whose innermost frame is in the package that owns the sampled code, and otherwise the main thread.
+**Fix.** A thread without Python frames is charged to a thread whose innermost frame is in the package that owns the sampled code. Failing that, threads are ranked: one that runs or waits in a call,
+one inside the standard library, one that the kernel shows asleep on a time, a descriptor or a child, and one in `threading.py`. The oldest comes first among equals.
+To prefer the main thread was not enough: it may be the one that sleeps, and DuckDB is called with no frame of its own.
+
+**Test.** `a_librarys_threads_are_charged_to_the_python_thread_that_called_it_and_not_to_a_sleeping_one`.
+
+**Cost.** The agent reads one more small file for each Python thread at each look, if there are several. The job does nothing more.
+
+**What is left.** An older thread that waits on a bare lock, straight from the script, looks like the caller of a library that has no Python frames.
 
 **At 902e5cdf.** Not tried.

@@ -46,7 +46,7 @@ pub use program::{
     suits_a_child,
 };
 pub use runtime::Runtime;
-pub use samples::{Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
+pub use samples::{Build, Cost, Costs, Findings, Registers, Sample, Samples, ThreadTime};
 pub use settings::{Governing, Settings, Without};
 pub use stats::{BudgetSample, LenderStats, LineStats, LoopStats, Overhead, PrefetchStats, SectionStats, Stats};
 pub use unseen::Unseen;

@@ -135,6 +135,8 @@ pub struct Samples {
 pub struct Findings {
     /// The costs that were sampled at each source line.
     pub lines: BTreeMap<String, Costs>,
+    /// How the code at each of those was built.
+    pub builds: BTreeMap<String, Build>,
     /// The time that threads ran the program's own code.
     pub program_seconds: f64,
     /// The wall time for which the job has been thrashing.
@@ -166,6 +168,21 @@ impl Findings {
         lines.sort_by_key(|(_, costs)| std::cmp::Reverse(costs.time_ns()));
         lines
     }
+}
+
+/// How the code at a site was built.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Build {
+    /// By other compilers, and from no source that is at hand.
+    #[default]
+    Stock,
+    /// By other compilers, from C, C++ or Rust that is on the job's machine.
+    FromSource,
+    /// By Farside's compilers, but it has not been tuned.
+    Tunable,
+    /// It has been tuned; or it is of a Python job that uses tuned packages.
+    Tuned,
 }
 
 #[cfg(test)]

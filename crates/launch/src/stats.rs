@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cost, Costs};
+use crate::{Build, Cost, Costs, Findings};
 
 /// A job's totals since its start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -171,6 +171,8 @@ impl From<Costs> for Overhead {
 pub struct LineStats {
     /// A `file:line`, or a function and its library where there are no line tables.
     pub site: String,
+    /// What tuning can do for its code.
+    pub build: Build,
     /// Its time.
     pub overhead: Overhead,
     /// Its page faults.
@@ -183,9 +185,10 @@ pub struct LineStats {
 
 impl LineStats {
     /// For a site with these costs.
-    pub fn of(&(site, costs): &(&str, Costs)) -> Self {
+    pub fn of(site: &str, costs: Costs, findings: &Findings) -> Self {
         Self {
             site: site.into(),
+            build: findings.builds.get(site).copied().unwrap_or_default(),
             overhead: costs.into(),
             faults: costs[Cost::Faults],
             misses: costs[Cost::BufferMisses] + costs[Cost::SharedMisses],

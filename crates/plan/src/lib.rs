@@ -40,3 +40,8 @@ pub use random::random_plan;
 pub use remark::{Obstacle, Outcome, Remark, SectionKind, SectionRemark};
 pub use report::Report;
 pub use scope::{Scope, Sketch};
+
+/// The ELF section in which a program or a library that can be tuned carries what that needs.
+pub const BUNDLE_SECTION: &str = ".gnu.warning_farside_bundle";
+/// The part of a folder of tuned Python packages that holds their files.
+pub const PACKAGE_TREES_FOLDER: &str = ".farside-trees";

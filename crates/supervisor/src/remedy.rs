@@ -1,7 +1,7 @@
 //! Why a place in a program is slow, and what its user can do about that. `docs/jobs/slow-jobs.md` says the same at more length.
 
 use farside_cluster::values::show_size;
-use farside_launch::Overhead;
+use farside_launch::{Build, LineStats, Overhead};
 use farside_wire::JobId;
 
 use crate::os::tools;
@@ -25,9 +25,9 @@ pub fn cause(overhead: &Overhead) -> &'static str {
     CAUSES[largest(overhead)]
 }
 
-/// Advice on the `overhead` at a `site`, for the user of this installation.
-pub fn remedy(site: &str, overhead: &Overhead) -> String {
-    advise(site, overhead, tools::beside_us(tools::TUNER).is_ok_and(|tuner| tuner.exists()))
+/// Advice on a slow `line`, for the user of this installation.
+pub fn remedy(line: &LineStats) -> String {
+    advise(line, tools::beside_us(tools::TUNER).is_ok_and(|tuner| tuner.exists()))
 }
 
 /// The last sentence of a warning, if the `job`'s pagers know what they lack.
@@ -37,14 +37,19 @@ pub(crate) fn more_memory(job: JobId, shortfall_bytes: u64) -> String {
     }
     // A budget keeps a twentieth free, and a sixteenth for pages that are on their way out.
     let mib = (shortfall_bytes + shortfall_bytes / 8).div_ceil(1 << 20);
-    format!(": about {} more would end this, as by `farside budget {job} +{mib}MiB`", show_size(mib << 20))
+    format!(
+        ": about {} more for the whole job would end this, as by `farside budget {job} +{mib}MiB`",
+        show_size(mib << 20)
+    )
 }
 
-fn advise(site: &str, overhead: &Overhead, can_tune: bool) -> String {
+fn advise(line: &LineStats, can_tune: bool) -> String {
+    let &LineStats { ref site, ref overhead, build, .. } = line;
     let is_python = site.contains(".py:") || site.contains(".cpython-") || site.contains(".abi3.so");
     let has_source = site.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
-    let callee = site.split_once(" (").map_or(site, |(_, callee)| callee);
-    let is_tunable = TUNABLE_PACKAGES.iter().chain([&TUNABLE_LIBRARY]).any(|name| callee.contains(name));
+    let callee = site.split_once(" (").map_or(site.as_str(), |(_, callee)| callee);
+    let has_recipe = is_python && TUNABLE_PACKAGES.iter().chain([&TUNABLE_LIBRARY]).any(|name| callee.contains(name));
+    let is_tunable = has_recipe || matches!(build, Build::FromSource | Build::Tunable);
     let advice = match largest(overhead) {
         2 => {
             "The link or the lenders' cores are the limit. Add lenders, or move fewer bytes (narrower types, fewer passes)"
@@ -53,18 +58,20 @@ fn advise(site: &str, overhead: &Overhead, can_tune: bool) -> String {
         _ if is_python && has_source || site.ends_with("interpreter") => {
             "Nothing can prefetch for Python's own objects. Keep this data in arrays"
         }
+        0 if is_python && build == Build::Tuned => {
+            "The tuned packages do not prefetch here. Sort or partition the data first"
+        }
         0 if is_python && !is_tunable => {
             "Tuning leaves published wheels of this library as they are. Sort or partition the data first"
         }
-        0 if is_python && can_tune => {
-            "Rebuild its libraries with `farside tune --packages` if you have not, or else sort the data first"
+        0 if build == Build::Tuned && can_tune => "`farside explain` says why its tuning does not prefetch here",
+        0 if !is_tunable => "Nothing prefetches for this code. Access the data in order",
+        0 if !can_tune => "Access the data in order, or install the package farside-compiler to tune this code",
+        0 if build == Build::FromSource && !has_recipe => {
+            "Access the data in order, or rebuild this code with Farside's compilers and run `farside tune`"
         }
-        0 if has_source && can_tune => {
-            "Run `farside tune` on a typical input; if you have, `farside explain` says why nothing prefetches here"
-        }
-        0 if is_python || has_source => {
-            "Access the data in order, or install the package farside-compiler to tune this code"
-        }
+        0 if is_python => "Rebuild its libraries with `farside tune --packages`, or else sort the data first",
+        0 => "Run `farside tune` on a typical input",
         _ if !has_source => "This code does not prefetch well. Access the data in order",
         1 => "Its addresses cannot be computed ahead. Keep this data in an array",
         _ => "Compute a batch of indices in one loop, and use them in the next",
@@ -83,17 +90,25 @@ mod tests {
 
     #[test]
     fn only_commands_that_can_help_and_are_installed_are_advised() {
-        let advice = |site, can_tune| advise(site, &Overhead { fault_seconds: 1.0, ..Overhead::default() }, can_tune);
-        assert!(advice("job.c:3", true).contains("`farside tune` on"));
-        assert!(advice("job.py:3 (merge in pandas)", true).contains("`farside tune --packages`"));
-        for (site, can_tune) in [
-            ("job.c:3", false),
-            ("numpy_job.py:3 (collect in polars)", true),
-            ("job.py:3 (merge in pandas)", false),
-            ("job.py:3", true),
-            ("main in job", true),
+        let advice = |site: &str, build, can_tune| {
+            let overhead = Overhead { fault_seconds: 1.0, ..Overhead::default() };
+            advise(&LineStats { site: site.into(), build, overhead, ..LineStats::default() }, can_tune)
+        };
+        assert!(advice("job.c:3", Build::Tunable, true).contains("`farside tune` on"));
+        assert!(advice("job.c:3", Build::FromSource, true).contains("rebuild this code"));
+        assert!(advice("job.c:3", Build::Tuned, true).starts_with("`farside explain`"));
+        assert!(advice("job.py:3 (merge in pandas)", Build::Stock, true).contains("`farside tune --packages`"));
+        for (site, build, can_tune) in [
+            ("job.c:3", Build::Tunable, false),
+            ("job.c:3", Build::Tuned, false),
+            ("gc.c:3", Build::Stock, true),
+            ("numpy_job.py:3 (collect in polars)", Build::Stock, true),
+            ("job.py:3 (merge in pandas)", Build::Stock, false),
+            ("job.py:3 (merge in pandas)", Build::Tuned, true),
+            ("job.py:3", Build::Stock, true),
+            ("main in job", Build::Stock, true),
         ] {
-            assert!(!advice(site, can_tune).contains("`farside"), "{site}");
+            assert!(!advice(site, build, can_tune).contains("`farside"), "{site}");
         }
     }
 }

@@ -70,7 +70,7 @@ impl Bundle {
     ///
     /// CMake installs what clang has built through `llvm-strip`, which drops every section that is not loaded unless its
     /// name starts like this. Linkers give a meaning only to `.gnu.warning` itself, and to names that go on with a dot.
-    pub const SECTION: &str = ".gnu.warning_farside_bundle";
+    pub const SECTION: &str = farside_plan::BUNDLE_SECTION;
 
     /// What stands in a bundle's place in a file that lld did not link.
     pub const BY_GNU_LD: &[u8] = b"linked by GNU ld\n";

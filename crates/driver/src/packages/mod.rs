@@ -15,6 +15,7 @@ mod survivor;
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
+use std::hash::Hash;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -47,7 +48,7 @@ impl Choice {
     }
 }
 
-/// Packages that have been built with Farside's compilers, and lie in an overlay's draft.
+/// The packages to tune. Once they have been built with Farside's compilers, they lie in an overlay's draft.
 pub struct Packages<'a> {
     overlay: &'a Overlay,
     choices: Vec<Choice>,
@@ -56,8 +57,8 @@ pub struct Packages<'a> {
 }
 
 impl<'a> Packages<'a> {
-    /// Builds the packages that matter among the `files` of a [`survey()`]. One that cannot be built is left as it is.
-    pub fn build(files: &BTreeMap<PathBuf, survey::Use>, overlay: &'a Overlay, progress: &Progress) -> Result<Self> {
+    /// The packages that matter among the `files` of a [`survey()`].
+    pub fn choose(files: &BTreeMap<PathBuf, survey::Use>, overlay: &'a Overlay) -> Self {
         let (mut choices, mut idle) = (Vec::new(), Vec::new());
         for package in Installed::owning(files) {
             match recipes::choose(&package) {
@@ -69,6 +70,22 @@ impl<'a> Packages<'a> {
         if !idle.is_empty() {
             eprintln!("farside tune: the run did little in these, so they are left as they are: {}", idle.join(", "));
         }
+        Self { overlay, choices, libraries: Vec::new() }
+    }
+
+    /// A hash of all that goes into a tuning: the user's `request`, and the installed packages. `None` if there are none.
+    /// It needs no build, since the cache of those may have been deleted.
+    pub fn inputs(&self, request: &impl Hash) -> Result<Option<u64>> {
+        let mut inputs = None;
+        for Choice { package, libraries, .. } in &self.choices {
+            inputs = Some(overlay::digest_installed(&(inputs, request, libraries), package)?);
+        }
+        Ok(inputs)
+    }
+
+    /// Builds them. One that cannot be built is left as it is, and no longer counts among the [`inputs`](Self::inputs).
+    pub fn build(self, progress: &Progress) -> Result<Self> {
+        let Self { overlay, choices, .. } = self;
         let missing_for = |choice: &Choice| choice.build()?.map_or(Ok(Vec::new()), |build| build.missing());
         let missing: BTreeMap<_, _> = side_by_side(&choices, missing_for)?.into_iter().flatten().collect();
         let (things, debian): (Vec<_>, Vec<_>) = missing.into_iter().unzip();

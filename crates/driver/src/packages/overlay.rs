@@ -29,7 +29,7 @@ const HOOK: &str = include_str!("../../recipes/sitecustomize.py");
 const TUNED: &str = "tuned";
 const MANIFEST: &str = "tuned/packages.json";
 const STAMP: &str = "stamp";
-const TREES: &str = ".farside-trees";
+const TREES: &str = farside_plan::PACKAGE_TREES_FOLDER;
 
 /// How long a tree stays once it has been replaced. Jobs on other machines may be using it, and nothing here shows that.
 const OLD_TREE_LIFE: Duration = Duration::from_hours(7 * 24);
@@ -85,10 +85,7 @@ impl Overlay {
     /// Copies the folders that hold the package's libraries `from` a site or a build. Returns the draft's tree.
     pub fn add(&self, package: &Installed, from: &Path) -> Result<PathBuf> {
         let tree = self.draft.join(TUNED);
-        let tops: BTreeSet<_> =
-            package.libraries().filter_map(|path| Some(from.join(path.split('/').next()?))).collect();
-        let is_within = |top: &&PathBuf| top.exists() && top.parent() == Some(from) && !top.ends_with("..");
-        for entry in tops.iter().filter(is_within).flat_map(|top| WalkDir::new(top).follow_links(true)) {
+        for entry in top_folders(package, from).iter().flat_map(|top| WalkDir::new(top).follow_links(true)) {
             let entry = entry?;
             let copy = tree.join(entry.path().strip_prefix(from)?);
             if entry.file_type().is_dir() {
@@ -122,12 +119,7 @@ impl Overlay {
         Ok(fs::write(self.draft.join(MANIFEST), serde_json::to_vec_pretty(&entries)?)?)
     }
 
-    /// A hash of all that goes into a tuning: the user's `request`, and the draft before it is tuned.
-    pub fn inputs(&self, request: &impl Hash) -> Result<u64> {
-        digest(request, &self.draft.join(TUNED))
-    }
-
-    /// Whether the folder holds the tuning of these [`inputs`](Self::inputs), undamaged.
+    /// Whether the folder holds the tuning of these [`inputs`](super::Packages::inputs), undamaged.
     pub fn is_tuned_from(&self, inputs: u64) -> bool {
         let tree = self.folder.join(TUNED);
         let has_hook = fs::read_to_string(self.folder.join(HOOK_NAME)).is_ok_and(|hook| hook == HOOK);
@@ -167,11 +159,24 @@ impl Overlay {
     }
 }
 
+/// The folders that hold the package's libraries in a site or a build.
+fn top_folders(package: &Installed, within: &Path) -> BTreeSet<PathBuf> {
+    let tops = package.libraries().filter_map(|path| Some(within.join(path.split('/').next()?)));
+    tops.filter(|top| top.exists() && top.parent() == Some(within) && !top.ends_with("..")).collect()
+}
+
+/// A hash of a `seed` and of a package as it is installed.
+pub fn digest_installed(seed: &impl Hash, package: &Installed) -> Result<u64> {
+    let mut hasher = XxHash3_64::new();
+    (seed, &package.name, &package.version, &package.records).hash(&mut hasher);
+    top_folders(package, &package.site).iter().try_fold(hasher.finish(), |seed, top| digest(&seed, top))
+}
+
 /// A hash of a `seed` and of a tree's files, but for its stamp and for what Python has cached there.
 fn digest(seed: &impl Hash, tree: &Path) -> Result<u64> {
     let mut hasher = XxHash3_64::new();
     seed.hash(&mut hasher);
-    let entries = WalkDir::new(tree).sort_by_file_name().into_iter();
+    let entries = WalkDir::new(tree).follow_links(true).sort_by_file_name().into_iter();
     for entry in entries.filter_entry(|entry| entry.file_name() != STAMP && entry.file_name() != "__pycache__") {
         let entry = entry?;
         if entry.file_type().is_file() {

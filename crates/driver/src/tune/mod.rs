@@ -150,15 +150,17 @@ impl Tune {
             (self.workload()?.with_packages(overlay.stock_path()?, Vec::new()), BTreeMap::new());
         progress.step("finding the extensions that would wait for far memory");
         workload.each_run(None, Output::Dropped, |command| packages::survey(command, &mut files))?;
-        let packages = Packages::build(&files, &overlay, &progress)?;
-        let inputs = overlay.inputs(&self.request()?)?;
+        let packages = Packages::choose(&files, &overlay);
+        let request = self.request()?;
         // Libraries that are tuned in place, and kept files, lie outside the folder.
         let writes_elsewhere = !self.libraries.is_empty() || self.keep.is_some();
-        if !packages.libraries.is_empty() && !writes_elsewhere && overlay.is_tuned_from(inputs) {
+        if !writes_elsewhere && packages.inputs(&request)?.is_some_and(|inputs| overlay.is_tuned_from(inputs)) {
             let folder = folder.display();
             return Ok(format!("{folder} is up to date. To tune it all the same, delete {folder}/tuned/stamp\n"));
         }
 
+        let packages = packages.build(&progress)?;
+        let inputs = packages.inputs(&request)?.unwrap_or_default();
         let (libraries, _turns) = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
         let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());
         if !libraries.is_empty() {

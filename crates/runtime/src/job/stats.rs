@@ -74,7 +74,7 @@ impl Job {
             program_seconds: findings.program_seconds,
             overhead: totals.into(),
             thrashing_seconds: findings.thrashing_seconds,
-            lines: lines.iter().map(LineStats::of).collect(),
+            lines: lines.iter().map(|&(site, costs)| LineStats::of(site, costs, &findings)).collect(),
             under_replicated_bytes: store.under_replicated_bytes,
             no_standby_bytes: store.no_standby_bytes,
             repaired_bytes: store.repaired_bytes,

@@ -25,13 +25,87 @@ fn it_prints_the_slowdown_and_a_remedy_for_the_costliest_line() {
 fn it_says_what_a_larger_input_needs_and_fails_if_that_misses_its_deadline() {
     let program = Program::compile("crashes/crashes.c", &["-O1"]).far;
     let by = |deadline| {
-        rehearse(&["--local-memory=48MiB", "--scale=1000", deadline, program.to_str().unwrap(), "33554432", "fill"])
+        rehearse(&["--local-memory=48MiB", "--scale=1000", deadline, program.to_str().unwrap(), "40000000", "fill"])
     };
     let said = by("--deadline=1year").success();
     assert!(said.contains("1000 times as large") && said.contains("MiB --reserve"), "{said}");
     let late = by("--deadline=1s");
     assert!(late.stdout.contains("No budget that was tried"), "{late:?}");
     late.failure(3, &[]);
+}
+
+/// The number that follows `before`.
+fn figure_after(said: &str, before: &str) -> f64 {
+    let rest = said.rsplit_once(before).unwrap_or_else(|| panic!("{said}")).1;
+    rest.split(|it: char| !it.is_ascii_digit() && it != '.').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes() {
+    let job = "import mmap, time
+with open('input', 'wb') as file: file.truncate(100 << 20)
+mapped = mmap.mmap((file := open('input')).fileno(), 0, prot=mmap.PROT_READ)
+mapped.find(b'x')
+untouched = mmap.mmap(-1, 400 << 20, flags=mmap.MAP_PRIVATE)
+written = b'x' * (300 << 20)
+time.sleep(3)";
+    let said = rehearse(&["--local-memory=160MiB", "--scale=16", "/usr/bin/python3", "-c", job]).success();
+    assert!(figure_after(&said, "--local-memory ") >= 16.0 * 120.0, "{said}");
+    assert!(figure_after(&said, "--reserve ") >= 16.0 * 700.0, "{said}");
+    assert!(mib_on_the_link(&said) >= 2.0 * 140.0, "{said}");
+}
+
+/// What the forecast's link carries in the time of the far run, whose budget was 160 MiB.
+fn mib_on_the_link(said: &str) -> f64 {
+    let row = said.lines().find(|line| line.starts_with("160.0 MiB")).unwrap();
+    let seconds: f64 = row.split_whitespace().nth(3).unwrap().parse().unwrap();
+    figure_after(said, "a link of ") * 1e9 / 8.0 * seconds / f64::from(1 << 20)
+}
+
+#[test]
+fn a_forecasts_link_carries_what_a_forked_child_reads() {
+    let job = "import os, time
+kept = b'x' * (300 << 20)
+time.sleep(3)
+if os.fork(): os.wait()
+else: [kept.find(b'y') for _ in range(4)]";
+    let said = rehearse(&["--local-memory=160MiB", "--scale=2", "/usr/bin/python3", "-c", job]).success();
+    assert!(mib_on_the_link(&said) >= 2.0 * 5.0 * 140.0, "{said}");
+}
+
+#[test]
+fn a_pool_is_tried_only_in_budgets_that_hold_its_workers_and_gets_a_forecast() {
+    let worker = "import time; kept = b'x' * (80 << 20); time.sleep(5)";
+    let script = r#"for worker in 1 2 3 4; do /usr/bin/python3 -c "$0" & done; wait"#;
+    let said = rehearse(&["--scale=2", "sh", "-c", script, worker]).success();
+    assert!(figure_after(&said, "--local-memory ") >= 4.0 * 48.0, "{said}");
+}
+
+#[test]
+fn a_budget_that_is_exceeded_leaves_the_forecast_to_the_larger_ones() {
+    let job = "import os, time
+open('runs', 'a').write('.')
+runs = os.path.getsize('runs')
+kept = b'x' * (300 << 20 if runs == 1 else 0)
+if runs == 3: os.system('FARSIDE_CHILDREN=local /usr/bin/python3 -c \"import time; kept = bytes(range(200)) * (1 << 20); time.sleep(3)\"')
+time.sleep(10 if runs == 1 else 0)";
+    let outcome = rehearse(&["--scale=2", "/usr/bin/python3", "-c", job]);
+    let is_said = ["It should end", "exceeded its budget"].iter().all(|it| outcome.stdout.contains(it));
+    assert!(outcome.status == 3 && is_said, "{outcome:#?}");
+}
+
+#[test]
+fn a_rehearsal_that_cannot_tell_gives_no_forecast() {
+    let outcome = rehearse(&["--scale=1000", "/usr/bin/python3", "-c", "kept = b'x' * (60 << 20)"]);
+    assert!(outcome.stdout.contains("cannot tell") && !outcome.stdout.contains("It should end"), "{outcome:#?}");
+    assert_eq!(outcome.status, 3);
+}
+
+#[test]
+fn a_folder_to_compare_is_refused_before_any_run() {
+    let outcome = rehearse(&["--compare=.", "sh", "-c", "echo has run >&2"]);
+    assert!(!outcome.stderr.contains("has run"), "{outcome:#?}");
+    outcome.failure(1, &["is a folder"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::path::{Path, PathBuf};
 
 use farside_e2e::{Cluster, Program, Run, Running, Signal, command, processes_with, root, scratch, wait_for};
-use farside_launch::Stats;
+use farside_launch::{Build, Stats};
 
 const FOR_EVER: [&str; 2] = ["192", "0"];
 
@@ -63,12 +63,13 @@ fn a_tuned_loop_that_cannot_look_ahead_is_named_by_explain_and_by_the_job() {
     let (tuned, site) = (thrasher(&[]).tune(&["32", "2000000"]), line_of("the line to blame inline"));
     let explanation = command("farside").arg("explain").arg(&tuned).success();
     assert!(explanation.split_once("Left alone").unwrap().1.contains(&site), "{explanation}");
-    blames(&tuned, &site);
+    assert_eq!(blames(&tuned, &site).lines[0].build, Build::Tuned);
 }
 
 #[test]
 fn code_without_line_tables_is_named_by_its_function() {
-    blames(&thrasher(&["-DTHROUGH_LIBC", "-g0"]).far, "main in thrasher");
+    let stats = blames(&thrasher(&["-DTHROUGH_LIBC", "-g0"]).far, "main in thrasher");
+    assert_eq!(stats.lines[0].build, Build::Tunable);
 }
 
 #[test]
@@ -78,6 +79,39 @@ fn python_is_named_by_the_line_of_the_script_and_the_function_that_it_calls() {
     let job = cluster.run(&["--local-memory=64MiB"], "/usr/bin/python3").arg(script).start();
     job.wait_for_output(&format!("at thrasher.py:{line} ("));
     assert!(["% of its time", "choices in random),"].iter().all(|it| job.stderr().contains(it)), "{}", job.stderr());
+}
+
+#[test]
+fn a_librarys_threads_are_charged_to_the_python_thread_that_called_it_and_not_to_a_sleeping_one() {
+    let (cluster, folder) = (Cluster::start(2, "512MiB"), scratch());
+    let (script, file) = (root().join("tests/programs/delegating.py"), folder.path().join("run.json"));
+    let line = 1 + std::fs::read_to_string(&script).unwrap().lines().position(|it| it.ends_with("to blame")).unwrap();
+    let job = start(&cluster, Path::new("/usr/bin/python3"), &file, &[script.to_str().unwrap()]);
+    wait_for_stats(&job, &file, |stats| {
+        let is_blamed = |worst: &farside_launch::LineStats| worst.site == format!("delegating.py:{line}");
+        stats.fetched_bytes > 512 << 20 && stats.lines.first().is_some_and(is_blamed)
+    });
+}
+
+/// Some languages' runtimes come with line tables.
+#[test]
+fn a_stock_program_is_told_to_tune_only_if_its_source_is_at_hand() {
+    let blame = format!("at {},", line_of("the line to blame inline"));
+    let elsewhere = format!("-fdebug-prefix-map={}=/elsewhere", root().display());
+    for (flag, advice) in [("-g", "rebuild this code"), (&elsewhere, "Nothing prefetches")] {
+        let cluster = Cluster::start(2, "320MiB");
+        let job = cluster.run(&["--local-memory=48MiB"], thrasher(&["-g", flag]).stock).args(FOR_EVER).start();
+        let notice = wait_for("the notice", || Some(job.stderr().split_once(&blame)?.1.split_once('\n')?.0.to_owned()));
+        assert!(notice.contains(advice), "{notice}");
+    }
+}
+
+#[test]
+fn workers_that_thrash_at_one_line_give_one_warning() {
+    let cluster = Cluster::start(2, "512MiB");
+    let mut job = cluster.run(&["--local-memory=144MiB", "--max-thrashing=10s"], "sh");
+    let said = job.args(["-c", "for worker in 1 2 3; do $0 128 0 & done; wait"]).arg(thrasher(&[]).far).finish().stderr;
+    assert_eq!(said.matches(&format!("at {},", line_of("the line to blame inline"))).count(), 1, "{said}");
 }
 
 fn report(file: &Path) -> String {

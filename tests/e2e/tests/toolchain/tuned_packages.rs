@@ -96,6 +96,19 @@ fn a_folder_is_tuned_again_only_if_it_or_its_script_or_package_has_changed() {
 }
 
 #[test]
+fn a_folder_stays_up_to_date_without_the_cache_of_builds() {
+    let user = User::new();
+    // The recipe fails on our package, which shows where its build would be cached. Its training ends at its first import.
+    let cache_a_build = format!(
+        "site=$(echo environment/lib/*/site-packages); install -D $site/lookup/busy.so build/lookup/_sparsetools.so
+         COMPILER=clang-22 release 2; pose 1.17.1; {TUNE} || true; echo 'raise SystemExit' > $site/numpy.py
+         log=$(echo cache/farside/packages/*.log); mv build ${{log%.log}}; {TUNE}"
+    );
+    user.shell(&cache_a_build).success();
+    assert!(user.shell(&format!("rm -r cache; {TUNE}")).success().contains("is up to date"));
+}
+
+#[test]
 fn a_package_whose_build_cannot_be_repeated_is_left_alone() {
     let user = User::new();
     // The installed build has a setting that its source does not know of.

@@ -97,6 +97,15 @@ impl PrivateCluster {
         Ok(jobs.iter().map(|job| job.peak_reserved_bytes).max().unwrap_or(0))
     }
 
+    /// What all jobs so far have read, and one copy of what they have written. Unlike their `--stats`, this counts what forked
+    /// children read of their parents' memory, and steps that outlive a first process.
+    pub fn moved_bytes(&self) -> Result<u64> {
+        let status: serde_json::Value = self.status(&[])?;
+        let lenders = status["lenders"].as_array().context("the private cluster has no lenders")?;
+        let sum = |key: &str| lenders.iter().filter_map(|lender| lender[key].as_u64()).sum::<u64>();
+        Ok(sum("served_bytes") + sum("written_bytes") / 2)
+    }
+
     fn status<T: DeserializeOwned>(&self, options: &[&str]) -> Result<T> {
         let status = self.farside().args(["status", "--json"]).args(options).output()?.stdout;
         serde_json::from_slice(&status).context("the private cluster has failed")

@@ -8,6 +8,10 @@ pub const TARGETS: [f64; 2] = [1.5, 3.0];
 const PERCENTAGES: [u64; 5] = [50, 25, 15, 8, 4];
 /// Farside's own code, tables and buffers in a small job.
 const OWN_BYTES: u64 = 16 << 20;
+/// What the manual allows for each further process: half for Farside, and half for what an interpreter uses all the time.
+const WORKER_BYTES: u64 = 60 << 20;
+/// A smaller run shows mostly what any job costs at its start, and much of it stays in the processor's caches.
+const TELLING_BYTES: u64 = 256 << 20;
 /// Two runs of one job can differ by this factor.
 const NOISE: f64 = 1.15;
 
@@ -16,17 +20,24 @@ const NOISE: f64 = 1.15;
 pub struct Needs {
     /// It can never be far.
     pub code_bytes: u64,
+    /// Files that it maps and reads. They cannot be far either, but grow with the input.
+    pub input_bytes: u64,
     pub data_bytes: u64,
+    /// How many of its processes have far memory at one time.
+    pub processes: u64,
 }
 
 /// One far run.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Point {
     pub budget_bytes: u64,
     /// If it was stopped, the figure that it had reached.
     pub slowdown: f64,
     pub was_stopped: bool,
-    pub fetched_bytes: u64,
+    /// The most that its processes held beside their files.
+    pub resident_data_bytes: u64,
+    /// What it has read, and one copy of what it has written.
+    pub moved_bytes: u64,
 }
 
 /// What is known of the least budget for some slowdown.
@@ -41,7 +52,20 @@ pub struct Bounds {
 impl Needs {
     /// The part of any budget that holds no data.
     pub fn fixed_bytes(self) -> u64 {
-        self.code_bytes + OWN_BYTES
+        self.code_bytes + self.input_bytes + OWN_BYTES + (self.processes - 1) * WORKER_BYTES
+    }
+
+    /// The part of a run's budget that has to grow with the input. The data may have had more than was meant for it, as code
+    /// is given back while it is cold, and workers seldom need all of their allowance.
+    pub fn growing_bytes(self, point: &Point) -> u64 {
+        let meant_bytes = (point.budget_bytes + self.input_bytes).saturating_sub(self.fixed_bytes());
+        let held_bytes = point.resident_data_bytes.saturating_sub(self.processes * OWN_BYTES);
+        meant_bytes.max(held_bytes).min(point.budget_bytes)
+    }
+
+    /// Whether the job is large enough to stand for a larger one.
+    pub fn is_telling(self) -> bool {
+        self.data_bytes + self.input_bytes >= TELLING_BYTES.max(4 * self.code_bytes)
     }
 
     pub fn local_percent(self, budget_bytes: u64) -> f64 {
@@ -78,7 +102,9 @@ mod tests {
 
     #[test]
     fn every_budget_holds_the_code_and_some_data() {
-        let budgets = |data_mib: u64| Needs { code_bytes: 100 << 20, data_bytes: data_mib << 20 }.budgets();
+        let needs = Needs { code_bytes: 60 << 20, input_bytes: 40 << 20, data_bytes: 0, processes: 1 };
+        let budgets = |data_mib: u64| Needs { data_bytes: data_mib << 20, ..needs }.budgets();
+        assert_eq!(Needs { processes: 5, ..needs }.budgets(), [388 << 20]);
         assert_eq!(budgets(1000), [616, 366, 266, 196, 156].map(|mib| mib << 20));
         assert_eq!(budgets(100), [166 << 20, 148 << 20]);
     }
@@ -86,7 +112,7 @@ mod tests {
     #[test]
     fn a_near_miss_or_a_stopped_run_proves_nothing() {
         let points = [(80, 1.2, false), (40, 1.6, false), (20, 1.4, false), (10, 2.0, true)].map(
-            |(budget_bytes, slowdown, was_stopped)| Point { budget_bytes, slowdown, was_stopped, fetched_bytes: 0 },
+            |(budget_bytes, slowdown, was_stopped)| Point { budget_bytes, slowdown, was_stopped, ..Point::default() },
         );
         assert_eq!(least_budget(&points, 1.5), Bounds { too_little_bytes: Some(10), enough_bytes: Some(80) });
         assert_eq!(least_budget(&points, 3.0), Bounds { too_little_bytes: None, enough_bytes: Some(20) });

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farside_cache::MIN_BUDGET_BYTES;
 use farside_launch::Stats;
 use signal_hook::consts::SIGTERM;
@@ -35,7 +35,7 @@ const MAX_SLOWDOWN: f64 = 10.0;
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Children as small as a shell and its tools fit beside any budget.
 const HARMLESS_CHILDREN_BYTES: u64 = 32 << 20;
-/// The status if a run had to be stopped, after others had passed in larger budgets; or if no budget meets the deadline.
+/// The status if a run was stopped or exceeded its budget, after others had passed in larger ones; or if a forecast has no figures.
 const EXIT_TOO_SLOW: i32 = 3;
 
 const EXAMPLES: &str = "\
@@ -46,7 +46,7 @@ Examples:
 
 The job runs up to seven times, and the lenders take three times the memory that it maps. The exit status is 0 only if
 every far run ends in time, succeeds, stays within its budget, and gives the local run's output. It is 3 if all did so
-but the last, which was stopped at the time limit; or if no budget meets --deadline.";
+but the last, which was stopped at the time limit or exceeded its budget; or if --scale can name no budget.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -83,6 +83,9 @@ pub fn run(options: &Options) -> Result<i32> {
     farside_cache::check(options.local_memory.map_or(Ok(MIN_BUDGET_BYTES), usize::try_from)?)?;
     super::run::program::runtime()?;
     farside_cluster::host::check_addresses()?;
+    for path in options.compare.iter().chain(&options.stdin) {
+        ensure!(!path.is_dir(), "{} is a folder, and --compare and --stdin take only files", path.display());
+    }
     end_runs_with_us()?;
     let folder = crate::scratch::folder_in(&std::env::temp_dir(), "farside-rehearsal-")?;
     let input = options.stdin.as_deref().map(|path| rereadable(path, folder.path())).transpose()?;
@@ -110,17 +113,26 @@ pub fn run(options: &Options) -> Result<i32> {
         options.time_limit.unwrap_or(LEAST_TIME_LIMIT.max(Duration::from_secs_f64(MAX_SLOWDOWN * local.seconds)));
     let cluster = PrivateCluster::start(&options.lenders, &local)?;
     let (mut points, mut stats, mut reserved_bytes, mut difference) = (Vec::new(), Stats::default(), 0, None);
+    let mut overrun = None;
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {
         eprintln!("farside: running it with {} of local memory", show_size(budget_bytes));
-        let mut command = cluster.farside();
+        let (mut command, earlier_bytes) = (cluster.farside(), cluster.moved_bytes()?);
         command.args(["run", &format!("--local-memory={budget_bytes}"), "--stats"]).arg(&stats_path);
         let far = record("far", command.arg("--").args(&options.command), Some(limit))?;
-        if let Err(error) = check_far_run(&far, budget_bytes) {
-            // What the larger budgets have shown still holds.
+        // Whatever this run has done, what the larger budgets have shown still holds.
+        if !far.status.success() && !far.was_stopped {
             if !points.is_empty() {
                 print!("{}", Summary { local: &local, points: &points, stats: &stats, reserved_bytes });
             }
-            return Err(error);
+            bail!("the job failed on far memory ({}). If an allocation was refused, raise --capacity", far.status);
+        }
+        if let Err(error) = check_budget(&far, budget_bytes) {
+            if points.is_empty() {
+                return Err(error);
+            }
+            difference = if far.was_stopped { None } else { local.first_difference(&far)? };
+            overrun = Some(error);
+            break;
         }
         if !far.was_stopped {
             cluster.await_jobs(far.deadline)?;
@@ -135,7 +147,8 @@ pub fn run(options: &Options) -> Result<i32> {
             budget_bytes,
             slowdown: far.seconds / local.seconds,
             was_stopped: far.was_stopped,
-            fetched_bytes: stats.fetched_bytes,
+            resident_data_bytes: far.sizes.data_bytes,
+            moved_bytes: cluster.moved_bytes()?.saturating_sub(earlier_bytes),
         };
         points.push(point);
         if difference.is_some() || point.was_stopped || point.clearly_misses(TARGETS[1]) {
@@ -162,8 +175,12 @@ pub fn run(options: &Options) -> Result<i32> {
             println!("\nIn {budget} the job did not end in time. In the larger budgets its outputs are the same.");
             return Ok(EXIT_TOO_SLOW);
         }
+        if let Some(overrun) = overrun {
+            println!("\nIn the last run {overrun}.\nIn the larger budgets its outputs are the same.");
+            return Ok(EXIT_TOO_SLOW);
+        }
         println!("\nThe outputs are the same.");
-        return Ok(if forecast.is_some_and(|it| it.misses_deadline()) { EXIT_TOO_SLOW } else { 0 });
+        return Ok(if forecast.is_some_and(|it| !it.has_figures()) { EXIT_TOO_SLOW } else { 0 });
     };
     println!("\nTHE OUTPUTS DIFFER, first at {difference}.");
     eprintln!("farside: running the job locally once more, to see whether it is repeatable");
@@ -189,12 +206,8 @@ fn end_runs_with_us() -> Result<()> {
     Ok(())
 }
 
-fn check_far_run(far: &Take, budget_bytes: u64) -> Result<()> {
-    let Take { status, sizes, .. } = far;
-    ensure!(
-        status.success() || far.was_stopped,
-        "the job failed on far memory ({status}). If an allocation was refused, raise --capacity"
-    );
+fn check_budget(far: &Take, budget_bytes: u64) -> Result<()> {
+    let sizes = &far.sizes;
     ensure!(
         sizes.childrens_bytes <= HARMLESS_CHILDREN_BYTES || sizes.total_bytes <= budget_bytes,
         "the job exceeded its budget of {}: its child processes took {} of local memory. \

@@ -12,9 +12,6 @@ use farside_supervisor::remedy::{cause, remedy};
 
 const LINES_SHOWN: usize = 3;
 const BAR_CHARACTERS: u8 = 30;
-/// A shorter or smaller run shows mostly what any job costs at its start.
-const TELLING_SECONDS: f64 = 1.0;
-const TELLING_BYTES: u64 = 256 << 20;
 
 pub struct Summary<'a> {
     pub local: &'a Take,
@@ -28,7 +25,7 @@ pub struct Summary<'a> {
 impl Display for Summary<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let needs = self.local.needs();
-        let (data, code) = (show_size(needs.data_bytes), show_size(needs.code_bytes));
+        let (data, code) = (show_size(needs.data_bytes), show_size(needs.code_bytes + needs.input_bytes));
         writeln!(f, "All local: {:.2} s, with {data} of data and {code} of code and mapped files", self.local.seconds)?;
         writeln!(f, "\nSlowdown: from one run in each budget, with the lenders on this machine's cores")?;
         self.chart(f)?;
@@ -44,7 +41,9 @@ impl Display for Summary<'_> {
         if self.reserved_bytes > 0 {
             writeln!(f, "This input needs --reserve {}MiB.", self.reserved_bytes.div_ceil(1 << 20))?;
         }
-        self.forecast(f)?;
+        if !needs.is_telling() {
+            writeln!(f, "This rehearsal cannot tell how a larger input would fare: it is too small.")?;
+        }
         if has_traffic { self.costliest_lines(f) } else { Ok(()) }
     }
 }
@@ -78,29 +77,6 @@ impl Summary<'_> {
         writeln!(f, "For {target}x, {finding}.")
     }
 
-    fn forecast(&self, f: &mut Formatter) -> fmt::Result {
-        let needs = self.local.needs();
-        if self.local.seconds < TELLING_SECONDS || needs.data_bytes < TELLING_BYTES.max(4 * needs.code_bytes) {
-            return writeln!(
-                f,
-                "This rehearsal cannot tell how a larger input would fare: it is too short, or too small."
-            );
-        }
-        let fixed = show_size(needs.fixed_bytes());
-        writeln!(
-            f,
-            "For a larger input, scale --reserve, and give --local-memory {fixed} plus the same share of its data."
-        )?;
-        match self.points.iter().find(|point| point.was_stopped || point.slowdown > TARGETS[1]) {
-            Some(steep) => writeln!(
-                f,
-                "With {:.0}% or less, this rehearsal cannot tell how that would fare: what does not fit here may not grow.",
-                needs.local_percent(steep.budget_bytes)
-            ),
-            None => Ok(()),
-        }
-    }
-
     fn costliest_lines(&self, f: &mut Formatter) -> fmt::Result {
         let stats = self.stats;
         let [budget, read, written] =
@@ -112,7 +88,7 @@ impl Summary<'_> {
         let costly = stats.lines.iter().filter(|line| line.overhead.seconds() > 0.0);
         (1..).zip(costly.take(LINES_SHOWN)).try_for_each(|(rank, line)| {
             let share = 100.0 * line.overhead.seconds() / stats.overhead.seconds();
-            let (cause, remedy) = (cause(&line.overhead), remedy(&line.site, &line.overhead));
+            let (cause, remedy) = (cause(&line.overhead), remedy(line));
             writeln!(f, "{rank}. {}: {share:.0}%, mostly {cause}\n   {remedy}.", line.site)
         })
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::curve::Needs;
 use super::kin::Kin;
@@ -19,7 +20,7 @@ use farside_supervisor::os::family::{self, family_of};
 use farside_supervisor::os::processes::{handle_of, has_ended};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(5);
-/// A look that takes long is followed by a pause of this many times as long.
+/// A look is followed by a pause of this many times its processor time. By the clock, a busy job would make looks rare.
 const PAUSE_FACTOR: u32 = 10;
 /// By default, processes that outlast a run by this much, and by the run's own time, are taken for daemons.
 const ORPHANS_TIME: Duration = Duration::from_secs(60);
@@ -78,6 +79,7 @@ impl Take {
         let (pid, sampled) = (kin.pid, Arc::clone(&kin));
         let sampler = std::thread::spawn(move || {
             let (mut sizes, mut pause) = (Sizes::default(), Duration::ZERO);
+            let (mut known, mut search_at) = (vec![pid], Duration::ZERO);
             while ended.recv_timeout(pause.max(SAMPLE_PERIOD)) == Err(RecvTimeoutError::Timeout) {
                 let age = start.elapsed();
                 sampled.note_mark();
@@ -85,8 +87,15 @@ impl Take {
                     family::signal(&family_of(sampled.living(), |_| true), Signal::KILL);
                     return (sizes, true);
                 }
-                sizes.look_at(pid, &sampled.living());
-                pause = PAUSE_FACTOR * (start.elapsed() - age);
+                // A search among all of a crowded machine's processes is slow, and must not make the looks at these few rare.
+                if age >= search_at {
+                    let before = own_processor_time();
+                    known = sampled.living();
+                    search_at = age + PAUSE_FACTOR * (own_processor_time() - before);
+                }
+                let before = own_processor_time();
+                sizes.look_at(pid, &known);
+                pause = PAUSE_FACTOR * (own_processor_time() - before);
             }
             (sizes, false)
         });
@@ -127,8 +136,13 @@ impl Take {
 
     /// What an all-local run has shown.
     pub fn needs(&self) -> Needs {
-        let Sizes { data_bytes, code_bytes, .. } = self.sizes;
-        Needs { code_bytes, data_bytes: data_bytes.max(self.peak_bytes.saturating_sub(code_bytes)) }
+        let Sizes { data_bytes, file_bytes, input_bytes, large_processes, .. } = self.sizes;
+        Needs {
+            code_bytes: file_bytes.saturating_sub(input_bytes),
+            input_bytes,
+            data_bytes: data_bytes.max(self.peak_bytes.saturating_sub(file_bytes)),
+            processes: large_processes.max(1),
+        }
     }
 
     /// Where this run's outputs first differ from the other's, such as `line 3 of standard output`.
@@ -142,6 +156,10 @@ impl Take {
         }
         Ok(None)
     }
+}
+
+fn own_processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn first_different_line(mut one: impl BufRead, mut other: impl BufRead) -> io::Result<Option<u64>> {

@@ -49,7 +49,7 @@ pub fn advise(stats: &Stats) -> Vec<String> {
 fn worst_line(stats: &Stats) -> Option<String> {
     let worst = stats.lines.first().filter(|line| line.overhead.seconds() > 0.0)?;
     let (share, site) = (percent(worst.overhead.seconds(), stats.overhead.seconds()), escape(&worst.site));
-    let remedy = remedy(&worst.site, &worst.overhead);
+    let remedy = remedy(worst);
     let as_html =
         |(index, piece): (usize, &str)| if index % 2 == 1 { format!("<code>{piece}</code>") } else { piece.into() };
     let remedy: String = remedy.split('`').enumerate().map(as_html).collect();

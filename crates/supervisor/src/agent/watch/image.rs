@@ -6,7 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
 
-use farside_plan::{Location, SourceLine};
+use farside_launch::Build;
+use farside_plan::{BUNDLE_SECTION, Location, Report, SourceLine};
 use gimli::{BaseAddresses, CfaRule, EhFrame, EhFrameHdr, LittleEndian, RegisterRule, UnwindSection, X86_64};
 use object::{Object, ObjectSection, ObjectSegment, ObjectSymbol};
 
@@ -43,6 +44,17 @@ impl Image {
         let path = path.to_owned();
         let lines = std::cell::LazyCell::new(Box::new(move || addr2line::Loader::new(path).ok()) as Box<_>);
         Some(Self { file: object::File::parse(bytes).ok()?, lines })
+    }
+
+    /// What the file itself tells of how it was built.
+    pub fn build(&self) -> Build {
+        if self.file.section_by_name(Report::ELF_SECTION).is_some() {
+            Build::Tuned
+        } else if self.file.section_by_name(BUNDLE_SECTION).is_some() {
+            Build::Tunable
+        } else {
+            Build::Stock
+        }
     }
 
     /// The address that the image's own tables give to this offset in its file.

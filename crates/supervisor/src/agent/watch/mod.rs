@@ -16,7 +16,7 @@ mod thrashing;
 mod threads;
 pub mod tracing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
@@ -77,6 +77,8 @@ struct State {
     outcome: Outcome,
     /// The latest about the first process's program, if the job writes statistics.
     findings: Findings,
+    /// The lines that a notice has named. A pool's workers all thrash at the same one.
+    blamed: BTreeSet<String>,
     /// Thrashing has been counted up to here.
     thrashed_until: Option<Instant>,
     /// The first and the last of the latest run of reports in which a program has waited for far memory and moved none.
@@ -88,6 +90,7 @@ impl State {
     fn keep_findings(&mut self, link: &Link, findings: &Findings) {
         if self.watched.get(&0).is_some_and(|first| std::ptr::eq(&*first.link, link)) {
             self.findings.lines.clone_from(&findings.lines);
+            self.findings.builds.clone_from(&findings.builds);
         }
     }
 
@@ -168,7 +171,7 @@ impl Watch {
         (last.elapsed() < STALL_TIME && last - first >= STALL_TIME).then_some(first)
     }
 
-    /// If any program is thrashing, how much more memory those lack. It is 0 if their pagers do not know.
+    /// If any program is thrashing, how much more memory the job lacks. It is 0 if their pagers do not know.
     pub fn thrashers_shortfall_bytes(&self) -> Option<u64> {
         self.state().pulses.shortfall_bytes()
     }
@@ -278,11 +281,12 @@ fn serve(watch: &Watch, is_first: bool, link: &Link, messages: &Receiver<Message
                 }
                 let thrashing_seconds = watch.state().outcome.thrashing_seconds;
                 analyst.findings.thrashing_seconds = thrashing_seconds;
-                let pulse = analyst.pulse(thrashed.map(|_| report.shortfall_bytes));
+                let pulse = analyst.pulse(report.shortfall_bytes);
                 watch.state().pulses.0.insert(thread::current().id(), pulse);
-                if let Some(notice) = analyst.detector.notice().filter(|_| report.exit_status.is_none()) {
+                let notice = analyst.detector.notice(&analyst.findings).filter(|_| report.exit_status.is_none());
+                if let Some(notice) = notice.filter(|notice| watch.state().blamed.insert(notice.site.clone())) {
                     let shortfall_bytes = watch.thrashers_shortfall_bytes().unwrap_or(0);
-                    tell(Event::Notice(notice + &more_memory(watch.job, shortfall_bytes)));
+                    tell(Event::Notice(notice.text + &more_memory(watch.job, shortfall_bytes)));
                 }
                 if is_first && watch.keeps_lines {
                     watch.state().keep_findings(link, &analyst.findings);
@@ -353,14 +357,24 @@ impl Analyst {
         }
     }
 
-    fn pulse(&self, shortfall_bytes: Option<u64>) -> Pulse {
+    fn pulse(&self, shortfall_bytes: u64) -> Pulse {
+        let is_thrashing = self.detector.is_thrashing();
+        let shortfall_bytes = if self.detector.is_in_trouble() { shortfall_bytes } else { 0 };
         let line = self.program.script_line().or_else(|| self.line.clone());
-        Pulse { pid: self.pid, at: Instant::now(), busy_threads: self.busy_threads, shortfall_bytes, line }
+        Pulse {
+            pid: self.pid,
+            at: Instant::now(),
+            busy_threads: self.busy_threads,
+            is_thrashing,
+            shortfall_bytes,
+            line,
+        }
     }
 
     /// Adds its findings to a child's own figures. Thrashing is counted for the whole job.
     fn complete(&self, stats: Stats) -> Stats {
-        let lines = self.findings.lines.iter().map(|(site, &costs)| LineStats::of(&(site, costs))).collect();
+        let lines =
+            self.findings.lines.iter().map(|(site, &costs)| LineStats::of(site, costs, &self.findings)).collect();
         Stats { program_seconds: self.findings.program_seconds, thrashing_seconds: 0.0, lines, ..stats }
     }
 
@@ -382,7 +396,9 @@ impl Analyst {
         if self.keeps_lines || thrashing::is_bad(&period) {
             self.program.expect_changes();
             for sample in &samples.stacks {
-                let Some(site) = self.program.site(sample) else { continue };
+                let Some((site, build)) = self.program.site(sample) else { continue };
+                let known_build = self.findings.builds.entry(site.clone()).or_default();
+                *known_build = build.max(*known_build);
                 if self.keeps_lines {
                     *self.findings.lines.entry(site.clone()).or_default() += sample.costs;
                 }

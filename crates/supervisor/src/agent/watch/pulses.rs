@@ -19,8 +19,9 @@ pub struct Pulse {
     pub at: Instant,
     /// How many of its threads were working or waiting for far memory, on average.
     pub busy_threads: f64,
-    /// If it is thrashing, what its pager lacks; that is 0 if the pager does not know.
-    pub shortfall_bytes: Option<u64>,
+    pub is_thrashing: bool,
+    /// What its pager lacks, if it is thrashing or has begun to. It is 0 if the pager does not know.
+    pub shortfall_bytes: u64,
     pub line: Option<String>,
 }
 
@@ -35,7 +36,9 @@ impl Pulses {
 
     /// `None` if no program is thrashing.
     pub fn shortfall_bytes(&self) -> Option<u64> {
-        self.fresh().filter_map(|pulse| pulse.shortfall_bytes).reduce(u64::saturating_add)
+        // Workers that have begun together get their verdicts one after the other. The first must speak for all.
+        let all_bytes = self.fresh().map(|pulse| pulse.shortfall_bytes).fold(0, u64::saturating_add);
+        self.fresh().any(|pulse| pulse.is_thrashing).then_some(all_bytes)
     }
 
     /// The busiest program. Those that have not come to use far memory send no reports, so if none is busy it is the newest of all.

@@ -15,6 +15,30 @@ use py_spy::{Config, Frame, PythonSpy, StackTrace};
 const LOOK_PERIOD: Duration = Duration::from_millis(50);
 /// Looks are kept, and go on after they were last wanted, for some of the job's reports.
 const MEMORY: Duration = Duration::from_secs(2);
+/// The system calls in which a thread waits for something other than a thread.
+const SLEEPS: [libc::c_long; 18] = {
+    use libc::*;
+    [
+        SYS_nanosleep,
+        SYS_clock_nanosleep,
+        SYS_pause,
+        SYS_rt_sigtimedwait,
+        SYS_rt_sigsuspend,
+        SYS_wait4,
+        SYS_waitid,
+        SYS_select,
+        SYS_pselect6,
+        SYS_poll,
+        SYS_ppoll,
+        SYS_epoll_wait,
+        SYS_epoll_pwait,
+        SYS_accept,
+        SYS_accept4,
+        SYS_read,
+        SYS_recvfrom,
+        SYS_recvmsg,
+    ]
+};
 
 /// A thread's place in the script.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,12 +49,33 @@ pub struct Place {
     pub callee: Option<String>,
 }
 
+/// One of the interpreter's threads, at one look.
+struct Seen {
+    /// Python knows it since 3.11.
+    id: Option<u64>,
+    place: Place,
+    /// The installed package that its innermost frame is in.
+    package: Option<String>,
+    occupation: Occupation,
+}
+
+/// What a thread is doing. The earlier that is listed, the likelier it is that a library's threads are working for it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Occupation {
+    /// It runs, or waits in a call by the script or by a package.
+    Calling,
+    /// It is in the standard library, as a pool's idle thread is.
+    InStandardLibrary,
+    /// It waits for a time, a descriptor, a signal or a child.
+    Asleep,
+    /// It waits for another of Python's threads.
+    Joining,
+}
+
 struct Look {
     at_ns: u64,
-    /// Each after its thread's id, which Python knows since 3.11. Those that only wait for another thread come last.
-    places: Vec<(Option<u64>, Place)>,
-    /// How many come before those.
-    working: usize,
+    /// By their occupations, and then the oldest first.
+    threads: Vec<Seen>,
 }
 
 struct Record {
@@ -66,17 +111,18 @@ impl Script {
     pub fn latest_place(&self, thread: u32) -> Option<Place> {
         let record = self.record();
         let look = record.looks.back()?;
-        let own = look.places[..look.working].iter().find(|(id, _)| *id == Some(thread.into()));
-        own.or(look.places.first()).map(|(_, place)| place.clone())
+        let is_own = |seen: &&Seen| seen.id == Some(thread.into()) && seen.occupation != Occupation::Joining;
+        Some(look.threads.iter().find(is_own).or(look.threads.first())?.place.clone())
     }
 
-    /// A library's own threads have no frames, and work for whoever has called it.
-    pub fn place(&self, sample: &Sample) -> Option<Place> {
+    /// A library's own threads have no frames, and work for whoever has called it. The sampled code is of that `package`.
+    pub fn place(&self, sample: &Sample, package: Option<&str>) -> Option<Place> {
         let (record, distance) =
             (self.record(), |look: &&Look| Duration::from_nanos(look.at_ns.abs_diff(sample.at_ns)));
-        let places = &record.looks.iter().min_by_key(distance).filter(|look| distance(look) < MEMORY)?.places;
-        let own = places.iter().find(|(thread, _)| *thread == Some(sample.thread.into()));
-        own.or(places.first()).map(|(_, place)| place.clone())
+        let threads = &record.looks.iter().min_by_key(distance).filter(|look| distance(look) < MEMORY)?.threads;
+        let own = threads.iter().find(|seen| seen.id == Some(sample.thread.into()));
+        let caller = || threads.iter().find(|seen| package.is_some() && seen.package.as_deref() == package);
+        Some(own.or_else(caller).or(threads.first())?.place.clone())
     }
 
     fn keep_looking(&self, pid: u32) {
@@ -106,21 +152,44 @@ impl Script {
 
 /// `None` if the frames changed while they were read.
 fn look(spy: &mut PythonSpy) -> Option<Look> {
-    let mut traces = spy.get_stack_traces().ok()?;
-    let only_waits =
-        |trace: &StackTrace| trace.frames.first().is_none_or(|frame| frame.filename.ends_with("/threading.py"));
-    traces.sort_by_key(only_waits);
-    let working = traces.partition_point(|trace| !only_waits(trace));
-    let places = traces.iter().filter_map(|trace| Some((trace.os_thread_id, place_of(&trace.frames)?))).collect();
-    Some(Look { at_ns: Sample::now_ns(), places, working })
+    let traces = spy.get_stack_traces().ok()?;
+    let see = |trace: &StackTrace| {
+        let (file, id) = (&trace.frames.first()?.filename, trace.os_thread_id);
+        let package = package_of(file).map(str::to_owned);
+        let occupation = if file.ends_with("/threading.py") {
+            Occupation::Joining
+        } else if traces.len() > 1 && id.is_some_and(|id| is_asleep(trace.pid, id)) {
+            Occupation::Asleep
+        } else if package.is_none() && is_installed(file) {
+            Occupation::InStandardLibrary
+        } else {
+            Occupation::Calling
+        };
+        Some(Seen { id, place: place_of(&trace.frames)?, package, occupation })
+    };
+    // The interpreter lists its newest thread first.
+    let mut threads = Vec::from_iter(traces.iter().rev().filter_map(see));
+    threads.sort_by_key(|seen| seen.occupation);
+    Some(Look { at_ns: Sample::now_ns(), threads })
+}
+
+fn is_asleep(pid: i32, thread: u64) -> bool {
+    let line = std::fs::read_to_string(format!("/proc/{pid}/task/{thread}/syscall")).unwrap_or_default();
+    line.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(|number| SLEEPS.contains(&number))
+}
+
+/// The package that a module or a library was installed with. A wheel may bundle libraries in `NAME.libs`.
+pub fn package_of(path: &str) -> Option<&str> {
+    path.rsplit_once("-packages/")?.1.split(['/', '.']).next()
+}
+
+fn is_installed(path: &str) -> bool {
+    ["-packages/", "/lib/python", "/lib64/python", "<frozen "].iter().any(|it| path.contains(it))
 }
 
 /// The frames come innermost first.
 fn place_of(frames: &[Frame]) -> Option<Place> {
-    let is_installed = |frame: &Frame| {
-        ["-packages/", "/lib/python", "/lib64/python", "<frozen "].iter().any(|it| frame.filename.contains(it))
-    };
-    let own = frames.iter().position(|frame| !is_installed(frame)).unwrap_or(0);
+    let own = frames.iter().position(|frame| !is_installed(&frame.filename)).unwrap_or(0);
     let Frame { filename, line, .. } = frames.get(own)?;
     let callee = frames[..own].iter().rfind(|frame| !frame.filename.starts_with('<')).map(|frame| {
         let path = frame.short_filename.as_ref().unwrap_or(&frame.filename);

@@ -7,14 +7,16 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use farside_abi::RUNTIME_LIBRARY;
-use farside_launch::{Registers, Sample};
-use farside_plan::Location;
+use farside_launch::{Build, Registers, Sample};
+use farside_plan::{Location, PACKAGE_TREES_FOLDER};
 use farside_shelter::proc;
 
 use super::image::{Image, Step};
-use super::python::{Place, Script};
+use super::python::{Place, Script, package_of};
 
 const MAX_FRAMES: usize = 128;
+/// The extensions of the sources that Farside's compilers take.
+const TUNABLE_SOURCES: [&str; 9] = ["c", "cc", "cpp", "cxx", "h", "hh", "hpp", "hxx", "rs"];
 
 /// A range of the job's addresses that holds code from a file.
 struct Mapping {
@@ -27,6 +29,9 @@ struct Mapping {
 struct Code {
     image: Rc<Image>,
     file_name: String,
+    /// The Python package that its file was installed with.
+    package: Option<String>,
+    build: Build,
     /// In the image's own terms.
     address: u64,
     step: Option<Step>,
@@ -70,7 +75,7 @@ impl Program {
         }
         match &self.script {
             Some(script) => script.glance(),
-            None => return self.site(sample?),
+            None => return Some(self.site(sample?)?.0),
         }
         None
     }
@@ -82,17 +87,24 @@ impl Program {
     }
 
     /// Where the user would look for the cause. In Python that is a line of the script, followed by what it has called.
-    pub fn site(&mut self, sample: &Sample) -> Option<String> {
+    /// It comes with how the code there was built.
+    pub fn site(&mut self, sample: &Sample) -> Option<(String, Build)> {
         let mut frames = self.unwind(sample);
         frames.retain(|code| code.file_name != RUNTIME_LIBRARY);
         let Some(script) = &self.script else { return native_site(&frames) };
         frames.truncate(frames.iter().take_while(|code| !is_interpreter(&code.file_name)).count());
-        let native = || native_site(&frames).filter(|_| !frames.iter().all(|code| code.is_in_libc()));
-        let Some(Place { line, callee }) = script.place(sample) else {
-            return Some(native().unwrap_or_else(|| "the Python interpreter".to_owned()));
+        let native = native_site(&frames).filter(|_| !frames.iter().all(|code| code.is_in_libc()));
+        let (native, mut build) = native.map_or((None, Build::Stock), |(site, build)| (Some(site), build));
+        // A tuned package leaves much to the wheel's own code, and tuning it again would change nothing.
+        if self.mappings.iter().any(|mapping| mapping.path.contains(PACKAGE_TREES_FOLDER)) {
+            build = Build::Tuned;
+        }
+        let package = frames.iter().rev().find_map(|code| code.package.as_deref());
+        let Some(Place { line, callee }) = script.place(sample, package) else {
+            return Some((native.unwrap_or_else(|| "the Python interpreter".to_owned()), build));
         };
-        let without_tags = |site: String| site.split(".cpython-").next().map(str::to_owned);
-        Some(callee.or_else(|| without_tags(native()?)).map_or(line.clone(), |callee| format!("{line} ({callee})")))
+        let callee = callee.or_else(|| native?.split(".cpython-").next().map(str::to_owned));
+        Some((callee.map_or(line.clone(), |callee| format!("{line} ({callee})")), build))
     }
 
     /// The frames, innermost first, as far as the copy of the stack goes.
@@ -143,6 +155,8 @@ impl Program {
         let own_address = image.address_at(mapping.offset + (address - mapping.range.start) as u64)?;
         let code = Rc::new(Code {
             file_name: mapping.path.trim_end_matches(" (deleted)").rsplit('/').next()?.to_owned(),
+            package: package_of(&mapping.path).map(str::to_owned),
+            build: image.build(),
             address: own_address,
             step: image.step(own_address),
             image,
@@ -178,16 +192,25 @@ fn is_interpreter(file_name: &str) -> bool {
 
 /// The innermost line of the user's own code, however deep in libraries the thread was. Failing that, a line of a
 /// package; and for code without line tables, a function and its library.
-fn native_site(frames: &[Rc<Code>]) -> Option<String> {
-    let mut lines = Location::default();
+fn native_site(frames: &[Rc<Code>]) -> Option<(String, Build)> {
+    let (mut lines, mut build) = (Location::default(), Build::Stock);
     for code in frames {
         lines.0.extend_from_slice(&code.location.get_or_init(|| code.image.location(code.address)).0);
-        if lines.users_lines().next().is_some() {
+        build = build.max(code.build);
+        if let Some(line) = lines.users_lines().next() {
+            // A language's runtime may have line tables too, but its user has no source to rebuild.
+            let source = Path::new(&*line.file);
+            let is_tunable = source.extension().is_some_and(|it| TUNABLE_SOURCES.iter().any(|known| it == *known));
+            build = if code.build == Build::Stock && is_tunable && source.exists() {
+                Build::FromSource
+            } else {
+                code.build
+            };
             break;
         }
     }
     if !lines.0.is_empty() {
-        return Some(lines.to_string());
+        return Some((lines.to_string(), build));
     }
     // `memcpy` and its kin say less than their caller does.
     let frames = &frames[frames.iter().position(|code| !code.is_in_libc()).unwrap_or(0)..];
@@ -196,7 +219,7 @@ fn native_site(frames: &[Rc<Code>]) -> Option<String> {
         let function = code.function.get_or_init(|| code.image.function(code.address)).as_ref()?;
         Some(format!("{function} in {}", code.file_name))
     });
-    Some(named.unwrap_or_else(|| format!("{}+{:#x}", innermost.file_name, innermost.address)))
+    Some((named.unwrap_or_else(|| format!("{}+{:#x}", innermost.file_name, innermost.address)), innermost.build))
 }
 
 /// The caller's registers. Its instruction is the last byte of the call, which has the call's line.

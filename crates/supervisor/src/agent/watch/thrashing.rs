@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use farside_launch::Costs;
+use farside_launch::{Costs, Findings, LineStats};
 
 use super::period::Period;
 use crate::remedy::{cause, remedy};
@@ -16,6 +16,13 @@ const WINDOW_SECONDS: f64 = 5.0;
 const SLOW: f64 = 3.0;
 /// Each line is named once, and two notices are at least this far apart.
 const QUIET_SECONDS: f64 = 10.0;
+
+/// What to tell the user.
+pub struct Notice {
+    /// The line that it blames. It is empty if none was sampled.
+    pub site: String,
+    pub text: String,
+}
 
 #[derive(Default)]
 pub struct Detector {
@@ -58,10 +65,15 @@ impl Detector {
             && self.sum(|period| if period.is_severe() { period.wall_seconds } else { 0.0 }) > wall_seconds / 2.0
     }
 
+    /// Whether the last period, if it went on, would count as thrashing.
+    pub fn is_in_trouble(&self) -> bool {
+        self.is_thrashing() || self.window.back().is_some_and(Period::is_severe)
+    }
+
     /// What to say now, if anything.
-    pub fn notice(&mut self) -> Option<String> {
+    pub fn notice(&mut self, findings: &Findings) -> Option<Notice> {
         if !self.is_thrashing() {
-            return self.notice_of_whole_run();
+            return self.notice_of_whole_run(findings);
         }
         if self.quiet_seconds > 0.0 {
             return None;
@@ -73,18 +85,20 @@ impl Detector {
         }
         let all_ns: u64 = lines.values().map(Costs::time_ns).sum();
         let worst = lines.into_iter().max_by_key(|(_, costs)| costs.time_ns()).filter(|_| all_ns > 0);
-        let blame =
-            worst.map_or(String::new(), |(site, costs)| blame(site, costs, costs.time_ns() as f64 / all_ns as f64));
+        let blame = worst.map_or(String::new(), |(site, costs)| {
+            blame(&LineStats::of(site, costs, findings), costs.time_ns() as f64 / all_ns as f64)
+        });
         let percent = self.far_percent();
-        let is_new = self.blamed.insert(worst.map_or("", |(site, _)| site).to_owned());
-        is_new.then(|| {
+        let site = worst.map_or("", |(site, _)| site).to_owned();
+        self.blamed.insert(site.clone()).then(|| {
             self.quiet_seconds = QUIET_SECONDS;
-            format!("this job is thrashing: {percent:.0}% of its time now goes to far memory{blame}")
+            let text = format!("this job is thrashing: {percent:.0}% of its time now goes to far memory{blame}");
+            Notice { site, text }
         })
     }
 
     /// For a job that is slow, but has had no other notice.
-    fn notice_of_whole_run(&mut self) -> Option<String> {
+    fn notice_of_whole_run(&mut self, findings: &Findings) -> Option<Notice> {
         let slowdown = self.wall_seconds / self.local_seconds;
         if !self.blamed.is_empty() || self.wall_seconds < 2.0 * WINDOW_SECONDS || slowdown <= SLOW {
             return None;
@@ -92,9 +106,10 @@ impl Detector {
         let all_seconds: f64 = self.delays.values().map(|(seconds, _)| seconds).sum();
         let (site, &(seconds, costs)) = self.delays.iter().max_by(|one, other| one.1.0.total_cmp(&other.1.0))?;
         self.blamed.insert(site.clone());
-        let blame = blame(site, costs, seconds / all_seconds);
+        let blame = blame(&LineStats::of(site, costs, findings), seconds / all_seconds);
         let percent = (100.0 * self.far_seconds / self.wall_seconds).floor();
-        Some(format!("this job is thrashing: {percent:.0}% of its time so far has gone to far memory{blame}"))
+        let text = format!("this job is thrashing: {percent:.0}% of its time so far has gone to far memory{blame}");
+        Some(Notice { site: site.clone(), text })
     }
 
     /// Of the window's severe periods.
@@ -114,9 +129,9 @@ pub fn is_bad(period: &Period) -> bool {
 }
 
 /// Names the line that has this `share` of the delay.
-fn blame(site: &str, costs: Costs, share: f64) -> String {
-    let (percent, overhead) = (100.0 * share, costs.into());
-    format!(". {percent:.0}% of the delay is at {site}, mostly {}. {}", cause(&overhead), remedy(site, &overhead))
+fn blame(line: &LineStats, share: f64) -> String {
+    let (percent, site) = (100.0 * share, &line.site);
+    format!(". {percent:.0}% of the delay is at {site}, mostly {}. {}", cause(&line.overhead), remedy(line))
 }
 
 #[cfg(test)]
@@ -151,7 +166,7 @@ mod tests {
     fn verdict(period: &Period) -> (bool, Option<String>) {
         let mut detector = Detector::default();
         (0..60).for_each(|_| detector.add(period.clone()));
-        (detector.is_thrashing(), detector.notice())
+        (detector.is_thrashing(), detector.notice(&Findings::default()).map(|notice| notice.text))
     }
 
     /// Replays phases of `(seconds, busy threads, percentages, line)`. Returns each notice, after its time.
@@ -161,7 +176,7 @@ mod tests {
         let mut detector = Detector::default();
         let step = |(second, period)| {
             detector.add(period);
-            Some((second, detector.notice()?))
+            Some((second, detector.notice(&Findings::default())?.text))
         };
         (1..).zip(periods).filter_map(step).collect()
     }
