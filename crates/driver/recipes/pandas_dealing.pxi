@@ -17,6 +17,7 @@ cdef extern from "pandas_parts.h" nogil:
     void farside_classify(farside_keys keys, size_t parts, uint8_t *part, intptr_t *counts)
     size_t farside_classify_by_range(const intptr_t *labels, size_t count, intptr_t step, uint8_t *part, intptr_t *counts)
     void farside_split(farside_keys keys, const uint8_t *part, char **cursors)
+    void farside_split_rows(farside_keys keys, size_t columns, Py_ssize_t column_stride, const uint8_t *part, char **cursors)
     void farside_join(const uint8_t *part, size_t count, char **cursors, size_t width, char *joined)
     void farside_number_all(const uint8_t *part, size_t count, char **labels, char **numbers, uint8_t *owners)
     void farside_relabel(intptr_t *labels, size_t count, const intptr_t *numbers)

@@ -2,25 +2,49 @@
 # A group's rows keep their order, so its answer keeps its bits.
 
 cdef enum:
-    # Each row updates up to four of its group's accumulators, of the size of its answer.
-    ACCUMULATORS = 4
+    # A kernel keeps a count of eight bytes for each group, and one for each of a group's columns.
+    COUNT_BYTES = 8
+    # Beside that count it keeps up to two numbers of the answer's type, such as a sum and its error.
+    RUNNING_NUMBERS = 2
+    # So a cell of the answer never needs more than this many words.
+    MAX_WORDS_EACH = 4
     # Labels that stay in one range for this many rows, on average, are as good as sorted.
     ORDERLY_ROWS = 1024
 
 
+cdef list deal_rows(ndarray table, ndarray part, sizes):
+    cdef:
+        farside_keys keys = keys_of(table)
+        size_t columns = table.shape[1]
+        Py_ssize_t column_stride = table.strides[1]
+        char *cursors[FARSIDE_MAX_PARTS]
+    pieces = [np.empty((size, columns), table.dtype) for size in sizes]
+    point_at(pieces, cursors)
+    with nogil:
+        farside_split_rows(keys, columns, column_stride, <uint8_t *>part.data, cursors)
+    return pieces
+
+
 cdef list deal_table(table, ndarray part, sizes):
-    """Each part's rows of a matrix."""
+    """Each part's rows of a matrix, which is read once, in the order in which it is stored."""
+    if table.shape[1] > 1 and abs(table.strides[1]) < abs(table.strides[0]):
+        return deal_rows(table, part, sizes)
     pieces = [np.empty((table.shape[1], size), table.dtype) for size in sizes]
     for column in range(table.shape[1]):
         deal(table[:, column], part, [piece[column] for piece in pieces])
     return [piece.T for piece in pieces]
 
 
+cdef size_t accumulator_bytes(out):
+    """What a kernel updates at random, to reach this answer."""
+    return len(out) * COUNT_BYTES + out.size * (COUNT_BYTES + RUNNING_NUMBERS * out.itemsize)
+
+
 cdef list split_by_range(dict whole):
     """The arguments for each range of groups, or for all of them if they are better left together."""
     cdef:
         ndarray labels = whole["labels"], part, sizes
-        size_t room = farside_room(), needed = ACCUMULATORS * whole["out"].nbytes, count = len(labels), changes, parts
+        size_t room = farside_room(), needed = accumulator_bytes(whole["out"]), count = len(labels), changes, parts
         intptr_t groups = len(whole["counts"]), step
     values = whole["values"]
     is_plain = values.dtype.kind in "iuf" and values.itemsize in (1, 4, 8) and len(values) == count and len(whole["out"]) == groups
@@ -33,8 +57,8 @@ cdef list split_by_range(dict whole):
         changes = farside_classify_by_range(<intptr_t *>labels.data, count, step, <uint8_t *>part.data, <intptr_t *>sizes.data)
     if changes * ORDERLY_ROWS < count and not farside_serves_all():
         return [whole]
-    # This is held until the rows have been dealt, so that the kernel then has room for a range's accumulators. Its counts have 8 bytes.
-    room_for_kernel = np.empty((ACCUMULATORS, step, whole["out"].shape[1]), np.int64)
+    # This is held until the rows have been dealt, so that the kernel then has room for a range's accumulators.
+    room_for_kernel = np.empty((MAX_WORDS_EACH, step, whole["out"].shape[1]), np.int64)
     ranges = [dict(whole, labels=np.empty(size, np.intp)) for size in sizes]
     deal(labels, part, [arguments["labels"] for arguments in ranges])
     for name in "values", "mask":

@@ -35,6 +35,20 @@ static inline void farside_split(farside_keys keys, const uint8_t *part, char **
     FARSIDE_FOR_EACH_ROW(keys.count, keys.width, FARSIDE_SPLIT);
 }
 
+/* Splits a table that is stored by rows, whose first column is `keys`, in one sweep. The pieces are stored by rows too. */
+static inline void farside_split_rows(farside_keys keys, size_t columns, ptrdiff_t column_stride, const uint8_t *part, char **cursors) {
+    for (size_t row = 0; row < keys.count; row++) {
+        const char *from = keys.start + (ptrdiff_t)row * keys.stride;
+        char *to = cursors[part[row]];
+        cursors[part[row]] += columns * keys.width;
+#define FARSIDE_COPY_CELLS(width) \
+    for (size_t column = 0; column < columns; column++) memcpy(to + column * width, from + (ptrdiff_t)column * column_stride, width)
+        if (keys.width == 8) FARSIDE_COPY_CELLS(8);
+        else if (keys.width == 4) FARSIDE_COPY_CELLS(4);
+        else FARSIDE_COPY_CELLS(1);
+    }
+}
+
 static inline void farside_join(const uint8_t *part, size_t count, char **cursors, size_t width, char *joined) {
 #define FARSIDE_JOIN(width) memcpy(joined + row * width, (cursors[part[row]] += width) - width, width)
     FARSIDE_FOR_EACH_ROW(count, width, FARSIDE_JOIN);

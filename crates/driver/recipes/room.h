@@ -4,7 +4,6 @@
 #pragma once
 
 #include <dlfcn.h>
-#include <math.h>
 #include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -47,38 +46,63 @@ static inline uint64_t farside_hash(farside_keys keys, size_t at, uint64_t seed)
     return (bits ^ bits >> 32) * 0xd6e8feb86659fd93;
 }
 
-/* Each sampled block costs a fault, and breaks up a line that the sweep would have had whole. So the blocks are few and long. */
-enum { FARSIDE_BLOCK = 8192, FARSIDE_SAMPLED_BLOCKS = 32, FARSIDE_MARK_BITS = 20 };
+/* Each sampled block costs a fault, and breaks up a line that the sweep would have had whole. So the blocks are few and long.
+ * A sample that leaves a doubt is followed by one whose blocks are `FARSIDE_BLOCK_GROWTH` times as long. */
+enum { FARSIDE_FIRST_BLOCK = 8192, FARSIDE_BLOCK_GROWTH = 8, FARSIDE_SAMPLED_BLOCKS = 32 };
 
-/* About how many distinct keys there are in the blocks that begin `step` apart, unless those are over `enough`. Of many keys, it counts only
- * those with some bits of their hash clear. */
-static inline size_t farside_count_distinct(farside_keys keys, size_t step, size_t enough) {
-    size_t distinct = 0, share = 1;
-    while (keys.count / step * FARSIDE_BLOCK / share > 1 << (FARSIDE_MARK_BITS - 3)) share *= 2;
-    uint8_t *marks = (uint8_t *)calloc(1 << (FARSIDE_MARK_BITS - 3), 1);
-    for (size_t first = 0; marks && first < keys.count && distinct <= enough; first += step) {
-        for (size_t at = first; at < first + FARSIDE_BLOCK && at < keys.count; at++) {
+/* So that few keys share a mark, at most one mark in sixteen is set. */
+enum { FARSIDE_MARK_BITS = 20, FARSIDE_MAX_MARKED = 1 << (FARSIDE_MARK_BITS - 4) };
+
+/* Counts distinct keys roughly, until they are over `enough`. It marks only one key in `share`, chosen by its hash. */
+typedef struct {
+    uint8_t *marks;
+    size_t share, enough, distinct;
+} farside_census;
+
+/* For up to `rows` keys. The caller frees its marks. Without room for those, it counts nothing. */
+static inline farside_census farside_begin_census(size_t rows, size_t enough) {
+    farside_census census = {(uint8_t *)calloc(1 << (FARSIDE_MARK_BITS - 3), 1), 1, enough, 0};
+    while ((rows < enough ? rows : enough) / census.share > FARSIDE_MAX_MARKED) census.share *= 2;
+    return census;
+}
+
+/* Adds the blocks of `length` keys that begin at `first`, and every `step` from there. Returns how many of their keys were new. */
+static inline size_t farside_count_blocks(farside_census *census, farside_keys keys, size_t first, size_t step, size_t length) {
+    const size_t share = census->share, before = census->distinct;
+    uint8_t *const marks = census->marks;
+    size_t distinct = before;
+    for (; marks && first < keys.count && distinct <= census->enough; first += step) {
+        for (size_t at = first; at < first + length && at < keys.count; at++) {
             const uint64_t hash = farside_hash(keys, at, 0), mark = hash >> (64 - FARSIDE_MARK_BITS);
             if (hash >> 16 & (share - 1) || marks[mark / 8] >> mark % 8 & 1) continue;
             marks[mark / 8] |= 1 << mark % 8;
             distinct += share;
         }
     }
-    free(marks);
-    return distinct;
+    census->distinct = distinct;
+    return distinct - before;
 }
 
 /* Whether a table with so many bytes for each distinct key would outgrow the room, if all of these keys are new to it. To know takes
- * a sweep, so a sample comes first: new keys never come faster than they did between its two halves. */
+ * a sweep, so samples come first: new keys come no faster in the unread rows than in a sample's second half. They may come no slower
+ * either, however few the first half had, as busy keys can hide a long tail. */
 static inline int farside_outgrows(farside_keys keys, size_t bytes_each, size_t keys_so_far) {
     const size_t fitting = farside_room() / bytes_each, most = fitting > keys_so_far ? fitting - keys_so_far : 0;
     const size_t step = keys.count / FARSIDE_SAMPLED_BLOCKS;
     if (keys.count <= most) return 0;
-    if (step > FARSIDE_BLOCK) {
-        const double all = farside_count_distinct(keys, step, SIZE_MAX), half = farside_count_distinct(keys, 2 * step, SIZE_MAX);
-        if (half > 0 && all * pow((double)step / FARSIDE_BLOCK, log2(all / half)) <= most) return 0;
+    for (size_t length = FARSIDE_FIRST_BLOCK; length <= step / 2; length *= FARSIDE_BLOCK_GROWTH) {
+        farside_census sample = farside_begin_census(length * FARSIDE_SAMPLED_BLOCKS, most);
+        farside_count_blocks(&sample, keys, 0, 2 * step, length);
+        const size_t new_keys = farside_count_blocks(&sample, keys, step, 2 * step, length);
+        const double unread_halves = 2.0 * (step - length) / length;
+        free(sample.marks);
+        if (sample.distinct > most) return 1;
+        if (sample.distinct + new_keys * unread_halves <= most) return 0;
     }
-    return farside_count_distinct(keys, FARSIDE_BLOCK, most) > most;
+    farside_census all = farside_begin_census(keys.count, most);
+    farside_count_blocks(&all, keys, 0, FARSIDE_FIRST_BLOCK, FARSIDE_FIRST_BLOCK);
+    free(all.marks);
+    return all.distinct > most;
 }
 
 /* From this many bytes of a table for each row that is taken, gathering the rows costs less than sweeping the table. */

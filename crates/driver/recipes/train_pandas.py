@@ -79,6 +79,10 @@ def parts(kind: str) -> None:
     table = pd.DataFrame({"one": rng.random(len(column)), "two": pd.array(rng.choice([*range(9), None], len(column)), "Int64")})
     for operation in "sum", "prod", "mean", "var", "min", "max", "first", "last":
         show(f"{operation} by ranges {kind}", getattr(table.groupby(column), operation)().astype("f8"))
+    by_rows = rng.random((len(column), 6)).astype("f4" if "4" in kind else "f8")
+    for cells in by_rows, by_rows[::-1, ::-2], (by_rows * 100).astype("i1"):
+        grouped = pd.DataFrame(cells, copy=False).groupby(column)
+        show(f"rows by ranges {kind}", pd.concat([grouped.mean(), grouped.max()], axis=1, ignore_index=True))
     # pandas cannot merge on `unsigned long long`.
     left = pd.DataFrame({"key": column.to_numpy().view(column.dtype.name) if kind == "Q" else column, "row": column.index})
     for right in left[::7], left[::7].dropna().drop_duplicates("key"):

@@ -1,6 +1,8 @@
-// Checks the recipes' helpers without the packages. Prints which tables would outgrow the room: of few keys, of many, and of many in clusters.
+// Checks the recipes' helpers without the packages. Prints which tables would outgrow the room: of few keys, of many, of many in clusters,
+// of a long tail behind busy keys, and of nearly as many as fit.
 #include "../../../crates/driver/recipes/numpy_updates.h"
 #include "../../../crates/driver/recipes/pandas_parts.h"
+#include <math.h>
 #include <stdio.h>
 
 enum { ROWS = 4 << 20, BYTES_EACH = 256, KEYS = 1000, PARTS = 3 };
@@ -9,6 +11,21 @@ static uint32_t *rows;
 static int outgrows(uint32_t cluster, uint32_t distinct) {
     for (uint32_t row = 0; row < ROWS; row++) rows[row] = row / cluster * 2654435761u % distinct;
     return farside_outgrows((farside_keys){(char *)rows, sizeof *rows, ROWS, sizeof *rows, 0}, BYTES_EACH, 0);
+}
+
+// Seven rows in eight have one of a few busy keys, and each of the others has its own.
+static int outgrows_with_a_tail(void) {
+    for (uint32_t row = 0; row < ROWS; row++) rows[row] = rand() % 8 ? rand() % 40000 : row;
+    return farside_outgrows((farside_keys){(char *)rows, sizeof *rows, ROWS, sizeof *rows, 0}, BYTES_EACH, 0);
+}
+
+// Deals every second column of a table, from its last cell backwards.
+static int are_rows_dealt_whole(void) {
+    const uint32_t table[3][4] = {{1, 2, 3, 4}, {5, 6, 7, 8}, {9, 10, 11, 12}};
+    const farside_keys last_column = {(char *)&table[2][3], -(ptrdiff_t)sizeof *table, 3, sizeof **table, 0};
+    uint32_t first[2], second[4];
+    farside_split_rows(last_column, 2, -2 * (ptrdiff_t)sizeof **table, (uint8_t[]){1, 0, 1}, (char *[]){(char *)first, (char *)second});
+    return !memcmp(first, (uint32_t[]){8, 6}, sizeof first) && !memcmp(second, (uint32_t[]){12, 10, 4, 2}, sizeof second);
 }
 
 // Numbers keys by their first rows, as pandas' kernel does.
@@ -49,8 +66,10 @@ int main(void) {
     const farside_keys floats = {(char *)twins, sizeof *twins, 4, sizeof *twins, 1};
     if (farside_hash(floats, 0, 7) != farside_hash(floats, 1, 7) || farside_hash(floats, 2, 7) != farside_hash(floats, 3, 7)) return 1;
     rows = malloc(ROWS * sizeof *rows);
-    if (!is_numbered_alike_by_parts() || !are_bins_updated_in_order()) return 2;
+    if (!is_numbered_alike_by_parts() || !are_bins_updated_in_order() || !are_rows_dealt_whole()) return 2;
     printf("%d", outgrows(1, 10007));
     printf(" %d", outgrows(1, UINT32_MAX));
-    printf(" %d\n", outgrows(4, UINT32_MAX));
+    printf(" %d", outgrows(4, UINT32_MAX));
+    printf(" %d", outgrows_with_a_tail());
+    printf(" %d\n", outgrows(1, 150001));
 }

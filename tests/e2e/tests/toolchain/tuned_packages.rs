@@ -309,6 +309,6 @@ fn scipys_recipe_fails_if_any_compiler_does() {
 #[test]
 fn recipes_split_only_the_tables_that_outgrow_a_jobs_room() {
     let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("python/parts.c", &["-lm"]));
-    assert_eq!(program.stock_output(&[]), "0 0 0\n");
-    assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).success(), "0 1 1\n");
+    assert_eq!(program.stock_output(&[]), "0 0 0 0 0\n");
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], &program.stock).success(), "0 1 1 1 0\n");
 }
