@@ -26,7 +26,7 @@ That was on a quiet machine of 32 cores, at 3 GiB with 8% local, 4 threads and 4
 
 ## What is left
 
-- **Rows of over 32 bytes still [crawl](bugs/qsort-of-wide-rows-crawls.md).** glibc sorts pointers of its own to them, which we cannot see, and then moves each row along its cycle by a page fault.
+- **Rows of over 32 bytes still [crawled](bugs/qsort-of-wide-rows-crawls.md),** until [the runtime fetched their pages in batches](qsort-of-wide-rows.md). glibc sorts pointers of its own to them, which we cannot see, and then moves each row along its cycle by a page fault.
   Fetching ahead can mend neither. What could: have glibc sort our own pointers with the same comparator, which makes the same comparisons, and then move the rows in batches.
   That is a stand-in again. It must fall back on quicksort exactly where glibc does, and needs room for a second array.
 - A test from outside found that one protected page just behind the array of indices stops the fetching: 117,190 misses for 547. By reading: the page restricts its whole line of 2 MiB, and a twin reads nothing in such a line.

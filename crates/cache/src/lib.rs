@@ -231,6 +231,11 @@ impl Cache {
         });
     }
 
+    /// Maps the pages that hold these `addresses` in one round trip, as far as they are on the lenders. It is only a hint.
+    pub fn require_pages(&self, addresses: impl Iterator<Item = usize>) {
+        self.pager.require_pages(addresses, |bytes| self.buffers.borrow(bytes));
+    }
+
     /// See [`Store::holders`].
     pub fn holders(&self, slab: Slab) -> Holders {
         self.store.holders(slab)

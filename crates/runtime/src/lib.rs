@@ -18,6 +18,7 @@ mod job;
 mod mappings;
 mod process;
 mod signalling;
+mod sorting;
 mod spawning;
 mod state;
 mod system_calls;

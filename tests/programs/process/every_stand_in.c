@@ -78,6 +78,8 @@ int main(void) {
   ROW(tmpfile), ROW(tmpfile64), ROW(fopencookie, 0L, "r", 0L, 0L, 0L, 0L, 0L, 0L, 0L, 0L), CALL(pclose, ROW(popen, "exit", "r"));
   ROW(dup2, 0L, 90L), ROW(dup3, 0L, 91L, 0L), ROW(close, 90L), ROW(close_range, 91L, 91L, 0L), ROW(closefrom, 90L);
 
+  ROW(qsort, buffer, 0L, 1L, 0L), ROW(qsort_r, buffer, 0L, 1L, 0L, 0L);
+
   long page = ROW(mmap, 0L, (long)PAGE, 3L, 0x22L, -1L, 0L);
   ROW(mprotect, page, (long)PAGE, 3L), ROW(pkey_mprotect, page, (long)PAGE, 3L, -1L), ROW(madvise, page, (long)PAGE, 0L);
   ROW(mincore, page, (long)PAGE, buffer), ROW(mlock, page, 0L), ROW(mlock2, page, 0L, 0L), ROW(munlock, page, 0L);

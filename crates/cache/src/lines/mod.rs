@@ -71,7 +71,7 @@ pub(crate) struct Record {
     pub runs: Runs,
     /// What the lenders hold in this epoch, and since when: see [`LineGuard::split_spare`].
     spare: Option<(Frame, u64)>,
-    /// Pages that a handler of faults is fetching.
+    /// Pages that a handler of faults is fetching, or a thread that has asked for them.
     pub incoming: PageSet,
     pub extents: Extents,
     pub ghosts: Ghosts,

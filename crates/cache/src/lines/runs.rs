@@ -17,6 +17,12 @@ impl LineGuard<'_> {
         if self.record.pages.is_some() && self.is_plain() { self.runs.due(heat, sys::now_ns()) } else { PageSet::ALL }
     }
 
+    /// The pages that are neither mapped nor on their way, in or out.
+    pub fn absent_pages(&self) -> PageSet {
+        let pages = self.pages();
+        PageSet::ALL.without(&pages.mapped).without(&pages.writing).without(&self.incoming)
+    }
+
     pub(super) fn is_plain(&self) -> bool {
         self.wires == 0 && !self.lines.has_devices.load(SeqCst) && self.lines.restrictions.is_plain(&self.id.range())
     }

@@ -2,6 +2,7 @@
 
 mod drain;
 pub mod hints;
+mod scattered_pages;
 
 use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;

@@ -31,6 +31,13 @@ impl Drop for Buffer {
     }
 }
 
+impl AsMut<[u8]> for Buffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        // SAFETY: the memory is populated, and this borrower's alone.
+        unsafe { std::slice::from_raw_parts_mut(self.as_ptr(), self.bytes()) }
+    }
+}
+
 impl Buffer {
     /// Its first byte.
     #[inline]

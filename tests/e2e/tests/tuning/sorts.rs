@@ -159,17 +159,22 @@ fn input_may_be_in_order_or_mostly_one_key() {
 }
 
 #[test]
-#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
-fn crawling_qsort_takes_input_in_order_or_mostly_of_one_key() {
+fn qsort_takes_input_in_order_or_mostly_of_one_key() {
     check_shapes("qsort64");
 }
 
 #[test]
-#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
-fn crawling_qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
+fn qsort_compares_the_pairs_that_glibcs_does_in_a_stock_program() {
     let (program, arguments) =
         (cxx().0, ["qsort_by_no_order,qsort_throwing,qsort_huge,qsort8", &MIB.to_string(), "2", KEYS]);
     check(&cluster(), &program, &program.stock, &arguments);
+}
+
+#[test]
+fn qsort_of_wide_rows_makes_glibcs_comparisons_without_a_fault_for_each() {
+    let (program, rows) = (Program::compile("sorts/watched.c", &[]), (2 * MIB) << 10);
+    let stats = counted(&program, &program.stock, "48MiB", &["1023:128", "33:5", "4096:8"]);
+    assert!(stats.faults < rows / 4, "{stats:?}");
 }
 
 #[test]
@@ -197,8 +202,7 @@ fn qsort_fetches_keys_behind_indices_ahead_of_its_comparisons() {
 }
 
 #[test]
-#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
-fn crawling_qsort_compares_the_pairs_that_glibcs_does_in_a_tuned_program() {
+fn qsort_compares_the_pairs_that_glibcs_does_in_a_tuned_program() {
     let (program, tuned) = cxx();
     check(&cluster(), &program, &tuned, &["qsort_by_no_order", &MIB.to_string(), "2", KEYS]);
 }
@@ -219,8 +223,7 @@ fn a_lender_may_be_killed_during_a_sort() {
 }
 
 #[test]
-#[ignore = "expected to time out on crowded cores: tests/bugs/large-qsorts-time-out runs it"]
-fn crawling_qsort_outlives_a_lender() {
+fn qsort_outlives_a_lender() {
     kill_a_lender_during(cxx(), "qsort64");
 }
 

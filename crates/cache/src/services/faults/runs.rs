@@ -218,7 +218,6 @@ fn packed_runs(pages: PageSet) -> impl Iterator<Item = (Range<usize>, Range<usiz
 
 /// The pages that may be fetched together with `page`.
 fn available_with(line: &LineGuard, page: usize) -> PageSet {
-    let (pages, blank) = (line.pages(), line.blank_pages());
-    let absent = PageSet::ALL.without(&pages.mapped).without(&pages.writing).without(&line.incoming);
+    let (absent, blank) = (line.absent_pages(), line.blank_pages());
     if blank.contains(page) { absent.within(&blank) } else { absent.without(&blank) }
 }
