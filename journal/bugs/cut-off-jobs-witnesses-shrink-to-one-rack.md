@@ -9,4 +9,4 @@
 - **Fix:** the new list must also span three racks, or as many as a choice among all known lenders would. Otherwise the old list stays.
   The racks are counted among the chosen, and not among all that answered, as the finder proposed: a lender that drains, or that shares the job's host, answers but is passed over.
 - **Test:** `a_job_that_is_cut_off_from_etcd_keeps_its_witnesses_in_several_racks`, in the simulator. It failed at its first seed.
-- **Cost:** none while the job reaches etcd. One that does not, and hears fewer than three of its racks, keeps its list until it hears them or etcd, as it did before that fix.
+- **Cost:** none while the job reaches etcd. One that does not, and hears fewer than three of its racks, kept its list until it heard them or etcd, which [was a bug too](retired-rack-freezes-a-cut-off-jobs-witnesses.md).

@@ -146,11 +146,15 @@ impl Permit {
 
     /// Replaces the witnesses that are not among the `members` any more, and adds any that are lacking.
     pub fn follow(&mut self, members: &[Member], own_hosts: &[String], now: Instant) {
+        let chosen = witnesses::choose(members, &self.terms.witnesses, own_hosts, &mut self.random);
+        self.change_to(chosen, now);
+    }
+
+    fn change_to(&mut self, chosen: Vec<Witness>, now: Instant) {
         // A change that etcd cannot confirm would only demand a second quorum.
         if self.is_changing() || age(self.directory_at, now) >= ASKING_AGE {
             return;
         }
-        let chosen = witnesses::choose(members, &self.terms.witnesses, own_hosts, &mut self.random);
         if !chosen.is_empty() && chosen != self.terms.witnesses {
             self.terms.claim.generation += 1;
             let former = std::mem::replace(&mut self.terms.witnesses, chosen);
@@ -161,7 +165,7 @@ impl Permit {
     /// The same for a job that hears etcd only through its pleas, and so goes by which of the `known` lenders have lately answered.
     ///
     /// It never comes down to one or two witnesses, or a partition would leave it those on its own side, which no rerun reaches.
-    /// Nor to one or two racks while it knows of more, or the loss of one would hold up its rerun.
+    /// Nor to one or two racks while it knows of more, or the loss of one would hold up its rerun. It then only [substitutes](witnesses::substitute).
     pub fn follow_answering(&mut self, known: &[Member], own_hosts: &[String], now: Instant) {
         self.answered_at.retain(|_, asked_at| age(Some(*asked_at), now) < ASKING_AGE);
         let answering = Vec::from_iter(known.iter().filter(|it| self.answered_at.contains_key(&it.id)).cloned());
@@ -173,7 +177,9 @@ impl Permit {
         };
         let least = self.terms.witnesses.len().min(witnesses::MIN_WITNESSES);
         if chosen.len() >= least && racks(&chosen) >= racks(&best).min(least) {
-            self.follow(&answering, own_hosts, now);
+            self.change_to(chosen, now);
+        } else {
+            self.change_to(witnesses::substitute(&self.terms.witnesses, &answering, known, own_hosts), now);
         }
     }
 

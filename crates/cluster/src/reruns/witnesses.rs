@@ -56,6 +56,30 @@ pub fn choose(
     chosen
 }
 
+/// Puts an `answering` lender in the place of each silent witness, if its host has one, or else its rack. The others stay.
+///
+/// So every rack keeps its number of voters, whether the silent ones have left for good or are only out of reach.
+pub fn substitute(present: &[Witness], answering: &[Member], known: &[Member], own_hosts: &[String]) -> Vec<Witness> {
+    let mut list = present.to_vec();
+    for (place, old) in present.iter().enumerate() {
+        if answering.iter().any(|lender| old.lender == Some(lender.id)) {
+            continue;
+        }
+        let rack = known.iter().find(|lender| lender.host == old.host).map(Member::rack);
+        let is_free = |host: &String| !own_hosts.contains(host) && list.iter().all(|witness| witness.host != *host);
+        let candidates = answering
+            .iter()
+            .filter(|it| !it.draining && (it.host == old.host || (Some(it.rack()) == rack && is_free(&it.host))));
+        if let Some(new) = candidates.min_by_key(|lender| lender.host != old.host) {
+            list[place] = Witness { is_spare: old.is_spare, ..Witness::from(new) };
+        }
+    }
+    if list != present {
+        list.sort_by_key(|witness| witness.lender);
+    }
+    list
+}
+
 /// Those whose yes or no counts.
 pub fn voters(witnesses: &[Witness]) -> Vec<Witness> {
     witnesses.iter().filter(|witness| !witness.is_spare).cloned().collect()

@@ -243,6 +243,25 @@ fn missed_restarts_and_then_an_outage_of_etcd(seed: u64) {
     run_without_a_break(&mut world, 30 * SECOND);
 }
 
+/// The job does not reach etcd at any time. One of three racks is retired, and the other lenders are restarted.
+fn a_retired_rack_and_missed_restarts(seed: u64) {
+    let mut random = Rng::with_seed(seed);
+    let hosts = random.usize(6..=12);
+    let mut world = World::new(&Vec::from_iter((0..hosts).map(|host| Some(host % 3))), random);
+    world.job.is_cut_from_etcd = true;
+    let (retired, staying): (Vec<_>, Vec<_>) = (0..hosts).partition(|host| host % 3 == 0);
+    for host in retired {
+        world.hosts[host].is_retired = world.stop_lender(host);
+    }
+    for host in staying {
+        maintain(&mut world, host);
+        run_without_a_break(&mut world, 2 * SECOND);
+    }
+    run_without_a_break(&mut world, 12 * SECOND);
+    world.is_etcd_up = false;
+    run_without_a_break(&mut world, 30 * SECOND);
+}
+
 /// The job does not reach etcd. Some racks are silent for less than a lease, and then one that has answered is lost with the job.
 fn silent_racks_and_then_the_loss_of_another(seed: u64) {
     let mut world = World::new(&Vec::from_iter((0..9).map(|host| Some(host % 3))), Rng::with_seed(seed));
@@ -311,6 +330,11 @@ fn a_lender_that_was_forgotten_by_mistake_counts_again_once_its_job_is_back() {
 #[test]
 fn a_job_that_was_cut_off_from_etcd_during_a_rolling_restart_runs_through_its_outage() {
     tell(missed_restarts_and_then_an_outage_of_etcd, QUICK_SEEDS);
+}
+
+#[test]
+fn a_job_that_is_cut_off_from_etcd_replaces_its_witnesses_after_a_rack_was_retired() {
+    tell(a_retired_rack_and_missed_restarts, QUICK_SEEDS);
 }
 
 #[test]
