@@ -33,6 +33,8 @@ pub const MAX_DELAY: Duration = PERIOD.saturating_mul(MAX_LOOKS);
 
 /// Between two looks at whether the data of a job that stands still is in reach.
 const REACH_PERIOD: Duration = Duration::from_secs(5);
+/// A look gives a lender up once no byte has come from it for so long. The store gives one as long, if its link is congested.
+const REACH_PATIENCE: Duration = Duration::from_secs(10);
 
 const STANDING: &str = "this job hears neither etcd nor enough lenders, so a rerun could replace it. It stands still until it hears that none has";
 const GOING_ON: &str = "this job has not been replaced, and goes on";
@@ -163,16 +165,18 @@ impl Standstill {
 
     /// Starts a thread that ends the job once some of its data has been out of reach for `--unreachable-timeout`. A stopped process cannot count that time itself.
     fn bound_by_the_timeout(&self) {
-        let this = self.clone();
+        let (this, now) = (self.clone(), Instant::now());
+        // The agent was last answered a term ago. A wait from before that may have been one without a limit.
+        // But a program that is not stalled has lacked nothing so far.
+        let mut in_reach_at = self.watch.stalled_since().map_or(now, |since| since.max(now - TERM));
         thread::spawn(move || {
-            // The job was last answered a term ago. A wait from before that may have been one without a limit.
-            let (mut in_reach_at, mut looked_at) = (Instant::now() - TERM, None::<Instant>);
+            let mut looked_at = None::<Instant>;
             while !this.permit.is_valid() && !this.is_job_ending() {
                 let is_overdue = in_reach_at.elapsed() >= this.unreachable_timeout;
                 if looked_at.is_none_or(|at| is_overdue || at.elapsed() >= REACH_PERIOD) {
                     if this.is_data_in_reach() {
                         in_reach_at = Instant::now();
-                    } else if is_overdue && !this.permit.is_valid() {
+                    } else if in_reach_at.elapsed() >= this.unreachable_timeout && !this.permit.is_valid() {
                         return this.give_up();
                     }
                     looked_at = Some(Instant::now());
@@ -188,8 +192,9 @@ impl Standstill {
     fn is_data_in_reach(&self) -> bool {
         let granted_bytes = self.job_state.granted_bytes();
         let lenders = if granted_bytes > 0 { self.audience.members() } else { Vec::new() };
-        let reports = cluster::query_all(lenders.iter(), &self.secret).into_iter().flatten();
-        let copies = reports.flat_map(|report| report.copies).filter(|copy| copy.job.job() == self.job);
+        let reports = cluster::ask_all(lenders.iter(), |lender| cluster::query(lender, &self.secret, REACH_PATIENCE));
+        let copies =
+            reports.into_iter().flatten().flat_map(|report| report.copies).filter(|copy| copy.job.job() == self.job);
         let slabs = BTreeMap::from_iter(copies.map(|copy| ((copy.job, copy.slab), copy.bytes)));
         slabs.values().sum::<u64>() >= granted_bytes
     }

@@ -163,6 +163,26 @@ fn a_job_that_computes_as_it_loses_etcd_and_its_data_ends_at_its_timeout() {
     job.finish().failure(69, &["unreachable"]);
 }
 
+/// As behind a full queue, the lenders' answers take longer than a command would wait. The program has lacked nothing until then.
+#[test]
+fn a_job_that_stands_still_is_not_ended_by_one_slow_look_at_its_lenders() {
+    const PROGRAM: &str =
+        "kept = b'x' * (96 << 20)\nprint('ready', flush=True)\nwhile True: __import__('time').sleep(0.1)";
+    let cluster = Cluster::proxied(2, "256MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    let mut job =
+        cluster.run(&["--local-memory=64MiB", "--unreachable-timeout=10s", &through_proxy], "/usr/bin/python3");
+    let job = job.args(["-c", PROGRAM]).start();
+    job.wait_for_output("ready");
+    std::thread::sleep(Duration::from_secs(2));
+    set_cut(&cluster, &etcd, true);
+    job.wait_for_output("stands still");
+    std::thread::sleep(Duration::from_secs(4));
+    set_cut(&cluster, &etcd, false);
+    job.wait_for_output("has not been replaced");
+    assert!(job.is_running(), "{}", job.stderr());
+}
+
 /// Its data may have moved meanwhile.
 #[test]
 fn a_job_that_wakes_without_etcd_and_its_lenders_outwaits_its_timeout() {
