@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::directory::{Directory, Error, JobRecord, Jobs};
 use farside_lender::Report;
@@ -37,6 +37,27 @@ pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
         let _ = directory.make_dormant(&job);
     }
     Ok(jobs)
+}
+
+/// The same for a command that wants one job. If that is not there, it waits for the entries that a restored etcd still lacks.
+pub fn list_awaiting(
+    is_wanted: impl Fn(&JobRecord) -> bool,
+    directory: &Directory,
+    secret: &Secret,
+) -> Result<Jobs, Error> {
+    const PAUSE: Duration = Duration::from_millis(200);
+    let began = Instant::now();
+    loop {
+        let jobs = list(directory, secret)?;
+        let listed = [&jobs.leased[..], &jobs.lapsed].concat();
+        if listed.iter().any(&is_wanted)
+            || began.elapsed() >= RELISTING_TIME
+            || !may_lack_any(&listed, directory, secret)?
+        {
+            return Ok(jobs);
+        }
+        std::thread::sleep(PAUSE);
+    }
 }
 
 /// Every job that is not known to have exited, with the dormant ones last among the lapsed. It is for those who end jobs.
@@ -92,6 +113,16 @@ pub fn is_any_unlisted(
         }
     }
     Ok(false)
+}
+
+/// Whether the `listed` jobs may not be all, because etcd has just returned or lacks one that a lender knows.
+fn may_lack_any(listed: &[JobRecord], directory: &Directory, secret: &Secret) -> Result<bool, Error> {
+    if directory.is_settling()? {
+        return Ok(true);
+    }
+    let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
+    let known = answers.iter().flatten().flat_map(|report| report.connected.iter().chain(&report.holders));
+    is_any_unlisted(known.copied(), listed, directory)
 }
 
 /// The jobs whose memory could be had, by these `reports`.

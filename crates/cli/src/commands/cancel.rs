@@ -36,9 +36,9 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
-    let mut listed = jobs::list(&directory, &secret).map_err(cluster::with_cure)?;
-    // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
     let is_named = |job: &JobRecord| job.name == wanted || job.id.to_string() == wanted;
+    let mut listed = jobs::list_awaiting(is_named, &directory, &secret).map_err(cluster::with_cure)?;
+    // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
     if options.forget && !listed.lapsed.iter().any(is_named) {
         listed = jobs::with_dormant(&directory).map_err(cluster::with_cure)?;
     }
