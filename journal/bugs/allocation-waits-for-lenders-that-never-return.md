@@ -21,4 +21,11 @@
 If most lenders are restarted at once, two hosts go on serving, and none can drain, then none leaves, so none comes back. An allocation that needs their room is refused after the two minutes.
 Until a lender has left, a job cannot tell this from the stop above, and one of the two has to lose. Keeping two copies was put first. A cure needs the operator's word that it is a restart.
 
-`tests/bugs/allocation-is-refused-while-most-lenders-restart` shows it. The simulator's restart of six lenders of eight demanded those blind turns; it now begins with one lender's return.
+`tests/bugs/allocation-is-refused-while-most-lenders-restart` shows it. So does the simulator's restart of six lenders of eight, `the_turns_begin_by_themselves_if_six_of_eight_lenders_restart`, which is expected to fail.
+For a while only an eased form of it was kept, which begins with one lender's return.
+
+No rule for the job can pass both that story and the test above. Both begin with the same eight lenders, heap and signals; one demands that a lender leaves, and the other that none does.
+One cure remains that needs no word from the operator, and is not built: the stopping lenders have room enough to empty one of their number, which could then leave at no risk and show whether it returns.
+It needs a stopping lender to take copies and to keep its memory, which today it gives back at half of its timeout, and all jobs to agree on the lender.
+
+The time limits have since become [one rule for all processes](../lenders-that-are-expected-back.md).

@@ -218,6 +218,11 @@ impl Lender {
         self.state.ledger.write().is_stopping = true;
     }
 
+    /// Tells its jobs that it [is overdue](farside_wire::control::Room::is_overdue), so that they wait no longer.
+    pub fn announce_overdue(&self) {
+        self.state.ledger.write().is_overdue = true;
+    }
+
     /// Lets the next [`Self::last_copy_bytes`] count on lenders that are stopping too, as if a job waited for this one's successor.
     pub fn expect_successor(&self) {
         self.state.ledger.write().is_successor_awaited = true;

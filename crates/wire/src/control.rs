@@ -430,6 +430,8 @@ pub struct Room {
     pub is_draining: bool,
     /// It has been told to stop. Mostly another will take its place.
     pub is_stopping: bool,
+    /// It was due to have left [`LONGEST_RESTART`](crate::LONGEST_RESTART) ago, and stays for a last copy.
+    pub is_overdue: bool,
     /// Another job needs room, and this one has not yet said that it has helped.
     pub appeal: Option<Help>,
     /// It has [`News`] for the job.

@@ -35,7 +35,7 @@ pub use checksum::Checksum;
 pub use fields::{Field, Fields, MAX_FIELDS};
 pub use ids::{Class, Epoch, JobId, LenderId, Orders, SlabId};
 pub use member::{Member, unify_hosts};
-pub use outlook::{Outlook, Whole};
+pub use outlook::{Departure, LONGEST_RESTART, Outlook, Whole};
 pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};

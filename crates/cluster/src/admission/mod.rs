@@ -80,11 +80,19 @@ pub fn check(job: &JobRecord, directory: &Directory) -> Result<()> {
     if check_size(job, &roster).is_ok() || directory.is_settling().map_err(cluster::with_cure)? {
         return Ok(());
     }
-    let mut expected = directory.departed().map_err(cluster::with_cure)?;
-    expected.retain(|gone| roster.iter().all(|it| it.member.address != gone.member.address));
-    check_size(job, &[roster, expected].concat())?;
+    Err(too_large(job, roster, directory.departed().map_err(cluster::with_cure)?))
+}
+
+/// Why a job that does not fit the `roster` ends. A retry may help if it fits with the lenders that have lately `departed`.
+fn too_large(job: &JobRecord, roster: Vec<LenderRecord>, mut departed: Vec<LenderRecord>) -> anyhow::Error {
+    departed.retain(|gone| roster.iter().all(|it| it.member.address != gone.member.address));
     let size = show_size(job.reserved_bytes);
-    Err(transient(format!("{size} fits only with lenders that have just stopped. Try again when they are back")))
+    match check_size(job, &[roster, departed].concat()) {
+        Ok(()) => {
+            transient(format!("{size} fits only with lenders that have just stopped. Try again when they are back"))
+        }
+        Err(error) => error,
+    }
 }
 
 fn check_size(job: &JobRecord, roster: &[LenderRecord]) -> Result<()> {
@@ -217,7 +225,8 @@ impl Waiter {
             self.too_large_since = before.too_large_since.or(Some(now));
             self.impossible_since = before.impossible_since.or(Some(now)).filter(|_| size.is_err());
             if self.impossible_since.is_some_and(|since| now - since >= self.patience) {
-                size?;
+                let Ok(departed) = directory.departed() else { return silence() };
+                return Err(too_large(&job, roster, departed));
             }
         }
         let delay = STANDING_ASIDE_AFTER.min(self.patience);

@@ -1,8 +1,12 @@
 //! Reading any number of keys, and writing such that a try which arrives late does no harm.
 
-use etcd_client::{Client, Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
+use std::time::Duration;
+
+use etcd_client::{Client, Compare, CompareOp, GetOptions, KeyValue, PutOptions, Txn, TxnOp, TxnOpResponse};
+use farside_wire::Secret;
 
 use super::connection::{Connection, Error};
+use super::signed;
 
 /// The client takes no answer of more than 4 MiB. Pages of large values are made shorter until they fit.
 const PAGE_KEYS: i64 = 4096;
@@ -86,6 +90,21 @@ pub(crate) async fn change(
             return Ok(());
         }
     }
+}
+
+/// Stores a value with its signature, for a `time` or for good.
+pub(crate) async fn put(
+    client: &mut Client,
+    secret: &Secret,
+    key: &str,
+    value: &[u8],
+    time: Option<Duration>,
+) -> Result<(), etcd_client::Error> {
+    let (value, mut options) = (signed::sign(secret, key, value), PutOptions::new());
+    if let Some(time) = time {
+        options = options.with_lease(client.lease_grant(time.as_secs().cast_signed(), None).await?.id());
+    }
+    change(client, key, |_| vec![TxnOp::put(key, value.clone(), Some(options.clone()))]).await
 }
 
 #[cfg(test)]

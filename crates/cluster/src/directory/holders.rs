@@ -5,15 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, Txn, TxnOp};
-use farside_wire::{LenderId, Member};
+use etcd_client::{Client, Compare, CompareOp, Error, KeyValue, Txn, TxnOp};
+use farside_wire::{LenderId, Member, Secret};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::connection::Connection;
 use super::mirror::Mirror;
-use super::records::{self, Entries, HOLDERS, Lenders};
-use super::signed;
+use super::records::{self, Entries, HOLDERS, LenderRecord, Lenders};
+use super::{access, signed};
 
 /// How long the note lasts that a lender is struck off. By it the others tell that from a loss of etcd's data.
 pub(crate) const STRIKE_NOTICE_TIME: Duration = Duration::from_hours(1);
@@ -86,7 +86,9 @@ impl HolderKeeper {
     }
 
     /// Remembers the list, and writes back what etcd has lost of it. It does not block.
-    pub fn keep(&mut self) {
+    ///
+    /// A backup also brings back lenders that have left since. Each that `has_left_empty` is taken off the lists again.
+    pub fn keep(&mut self, has_left_empty: impl Fn(LenderId) -> bool) {
         let has_restored = self.restoring.take_if(|task| task.is_finished()).is_some();
         if self.restoring.is_some() || !(has_restored || self.mirror.has_changed().unwrap_or(false)) {
             return;
@@ -100,10 +102,58 @@ impl HolderKeeper {
                 self.known.insert(key.clone(), value.clone());
             }
         }
+        let revenants = Vec::from_iter(parse(entries).into_keys().filter(|&lender| has_left_empty(lender)));
+        if !revenants.is_empty() {
+            let roster = LenderLists::parse(entries).roster;
+            self.restoring = Some(self.runtime.spawn(remove_again(self.connection.clone(), mirror, revenants, roster)));
+            return;
+        }
         let lost = self.known.iter().filter(|&(key, _)| !entries.contains_key(key));
         let lost = Vec::from_iter(lost.map(|(key, value)| (key.clone(), value.clone())));
         if !lost.is_empty() {
             self.restoring = Some(self.runtime.spawn(restore(self.connection.clone(), mirror, lost)));
+        }
+    }
+}
+
+/// Deletes a lender's entries, but for that among the holders. Another that has taken its address stays.
+pub(crate) async fn unlist(client: &mut Client, secret: &Secret, member: &Member) -> Result<(), Error> {
+    let roster_key = records::roster_key(member.address);
+    let deletions = |pair: Option<&KeyValue>| {
+        let entries = Entries::from_iter(pair.and_then(|pair| signed::open(secret, pair)));
+        let is_listed =
+            records::decode(&entries, &roster_key).is_some_and(|it: LenderRecord| it.member.id == member.id);
+        let keys = [records::alive_key, records::drain_key, records::capacity_key].map(|key| key(member.id));
+        keys.into_iter().chain(is_listed.then(|| roster_key.clone())).map(|key| TxnOp::delete(key, None)).collect()
+    };
+    access::change(client, &roster_key, deletions).await
+}
+
+/// Notes that no data depends on a lender.
+pub(crate) async fn strike_off(client: &mut Client, secret: &Secret, lender: LenderId) -> Result<(), Error> {
+    access::put(client, secret, &records::holder_key(lender), &records::encode(&Holder::None), Some(STRIKE_NOTICE_TIME))
+        .await
+}
+
+/// Does for lenders that have left what each did itself. What fails is tried again by the next call of [`HolderKeeper::keep`].
+async fn remove_again(connection: Connection, mirror: Mirror, mut lenders: Vec<LenderId>, roster: Vec<Member>) {
+    // Each lender goes through them in an order of its own, so that they share the writes.
+    fastrand::shuffle(&mut lenders);
+    for lender in lenders {
+        let is_holder =
+            |entries: &Entries| records::decode::<Holder>(entries, &records::holder_key(lender)).flatten().is_some();
+        if !mirror.borrow().as_ref().is_some_and(is_holder) {
+            continue;
+        }
+        let Ok(mut client) = connection.client().await else { return };
+        let listed = roster.iter().find(|member| member.id == lender);
+        if let Some(member) = listed
+            && connection.bounded(unlist(&mut client, &connection.secret, member)).await.is_err()
+        {
+            return;
+        }
+        if connection.bounded(strike_off(&mut client, &connection.secret, lender)).await.is_err() {
+            return;
         }
     }
 }

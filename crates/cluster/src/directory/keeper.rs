@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
-use farside_lender::reruns::Fate;
-use farside_wire::JobId;
+use farside_lender::reruns::{Farewell, Fate};
+use farside_wire::{JobId, LenderId};
 
 use super::connection::{Connection, Error};
 use super::exits::{EXIT_NOTICE_TIME, announce_exit};
@@ -19,6 +19,8 @@ use crate::host;
 const MAX_ENDED: usize = 1 << 16;
 /// A dormant entry that vanishes so close to its end has run out, by somebody's clock.
 const CLOCKS_MARGIN: Duration = Duration::from_hours(24);
+/// So soon after its farewell a lender leaves the lists by itself, and the others need not all write that for it.
+const LEAVING_TIME: Duration = Duration::from_secs(1);
 
 /// Something that etcd has lost.
 pub(crate) enum Loss {
@@ -28,8 +30,15 @@ pub(crate) enum Loss {
     Entry(Box<JobRecord>),
 }
 
-/// Each by its key, with the time at which etcd last had it.
-type Farewells = BTreeMap<String, (Vec<u8>, Instant)>;
+/// Each by its key.
+type Farewells = BTreeMap<String, KeptFarewell>;
+
+struct KeptFarewell {
+    value: Vec<u8>,
+    first_seen_at: Instant,
+    /// When etcd last had it.
+    seen_at: Instant,
+}
 
 struct Kept {
     record: JobRecord,
@@ -103,16 +112,25 @@ impl Keeper {
         std::mem::take(&mut self.new_ends)
     }
 
+    /// Whether a lender has left a farewell of its own, as only an empty one does, and has had time to leave the lists.
+    pub fn has_left_empty(&self, lender: LenderId) -> bool {
+        let crashed = records::encode(&None::<Farewell>);
+        let farewell = self.farewells.get(&records::farewell_key(lender));
+        farewell.is_some_and(|kept| kept.value != crashed && kept.first_seen_at.elapsed() >= LEAVING_TIME)
+    }
+
     fn read_farewells(&mut self, entries: &Entries) {
         let now = Instant::now();
         let from_the_first = entries.range(records::FAREWELLS.to_owned()..);
         for (key, value) in from_the_first.take_while(|(key, _)| key.starts_with(records::FAREWELLS)) {
-            match self.farewells.get_mut(key) {
-                Some((_, seen_at)) => *seen_at = now,
-                None => _ = self.farewells.insert(key.clone(), (value.clone(), now)),
+            if let Some(kept) = self.farewells.get_mut(key) {
+                kept.seen_at = now;
+            } else {
+                self.farewells
+                    .insert(key.clone(), KeptFarewell { value: value.clone(), first_seen_at: now, seen_at: now });
             }
         }
-        self.farewells.retain(|_, (_, seen_at)| now - *seen_at < DORMANT_TIME);
+        self.farewells.retain(|_, kept| now - kept.seen_at < DORMANT_TIME);
     }
 
     /// Remembers a job's entry. False if it knows a later one.
@@ -166,8 +184,8 @@ impl Kept {
         }
         for lender in self.record.witnesses.iter().filter_map(|witness| witness.lender) {
             let key = records::farewell_key(lender);
-            if let Some((farewell, _)) = farewells.get(&key).filter(|_| !entries.contains_key(&key)) {
-                losses.push(Loss::Note(key, farewell.clone(), FAREWELL_TIME));
+            if let Some(farewell) = farewells.get(&key).filter(|_| !entries.contains_key(&key)) {
+                losses.push(Loss::Note(key, farewell.value.clone(), FAREWELL_TIME));
             }
         }
     }
@@ -230,8 +248,6 @@ pub(crate) async fn list_again(connection: &Connection, record: &JobRecord) -> R
 
 #[cfg(test)]
 mod tests {
-    use farside_wire::LenderId;
-
     use super::*;
 
     /// The lender has never heard of the job, which had ended before it started.

@@ -83,6 +83,11 @@ impl MemberWatch {
         })
     }
 
+    /// Whether a lender has lately left because it was told to stop. It does not wait for the news.
+    pub fn has_stopped(&self, lender: LenderId) -> bool {
+        self.mirror.borrow().as_ref().is_some_and(|entries| entries.contains_key(&records::stop_key(lender)))
+    }
+
     pub(crate) fn mirror(&self) -> Mirror {
         let mut mirror = self.mirror.clone();
         mirror.mark_changed();
@@ -99,17 +104,17 @@ impl MemberWatch {
 
     /// Waits for the membership to change, and returns all of it. Changes that nobody waited for are merged.
     pub fn next_change(&mut self) -> Vec<Member> {
-        self.next_change_noting(drop)
+        self.next_change_noting(|_, _| {})
     }
 
-    /// The same, and at each look `note` gets the lenders that hold their leases. Those have no grace.
-    pub fn next_change_noting(&mut self, note: impl Fn(Vec<Member>)) -> Vec<Member> {
+    /// The same, and at each look `note` gets this watch, and the lenders that hold their leases. Those have no grace.
+    pub fn next_change_noting(&mut self, note: impl Fn(&Self, Vec<Member>)) -> Vec<Member> {
         loop {
             // A wait takes the mark off.
             self.mirror.mark_changed();
             let has_changed = self.update();
             if let Some(lenders) = &self.lenders {
-                note(self.view.members.iter().filter(|it| lenders.alive.contains(&it.id)).cloned().collect());
+                note(self, self.view.members.iter().filter(|it| lenders.alive.contains(&it.id)).cloned().collect());
             }
             if has_changed {
                 return self.view.members.clone();

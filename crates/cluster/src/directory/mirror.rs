@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use etcd_client::{Event, WatchOptions};
 use farside_lender::reruns::Fate;
-use farside_wire::JobId;
+use farside_wire::{JobId, LenderId};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -140,6 +140,11 @@ impl JobWatch {
     /// The exits that [`Self::keep_listed`] has seen since the last call, each with what to tell a job that still asks.
     pub fn take_ends(&mut self) -> Vec<(JobId, Fate)> {
         self.keeper.take_ends()
+    }
+
+    /// Whether [`Self::keep_listed`] has seen that a lender was empty when it left, even if etcd has lost that since.
+    pub fn has_left_empty(&self, lender: LenderId) -> bool {
+        self.keeper.has_left_empty(lender)
     }
 
     /// Waits until something changes other than the contents of a job's entry, or for `patience`.

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use etcd_client::{Client, Compare, CompareOp, KeyValue, PutOptions, Txn, TxnOp};
 use farside_lender::reruns::Farewell;
-use farside_wire::{JobId, LenderId, Member, Secret};
+use farside_wire::{JobId, LONGEST_RESTART, LenderId, Member, Secret};
 use tokio::runtime::Runtime;
 
 use connection::Connection;
@@ -121,7 +121,9 @@ impl Directory {
 
     /// Notes that no data depends on a lender. If it lives and lends, it puts itself back among the [holders](Self::holders).
     pub fn strike_off(&self, lender: LenderId) -> Result<(), Error> {
-        self.put(&records::holder_key(lender), &records::encode(&Holder::None), Some(holders::STRIKE_NOTICE_TIME))
+        self.wait_for(
+            self.connection.call(async |client| holders::strike_off(client, &self.connection.secret, lender).await),
+        )
     }
 
     /// For a lender or an agent, which keeps the list of [holders](Self::holders) through a loss of etcd's data.
@@ -139,6 +141,11 @@ impl Directory {
         const RESTARTING_TIME: Duration = Duration::from_secs(600);
         let key = format!("{}{}", records::DEPARTED, record.member.address);
         self.put(&key, &records::encode(record), Some(RESTARTING_TIME))
+    }
+
+    /// Tells the running jobs that a lender [has stopped](MemberWatch::has_stopped), and not crashed.
+    pub fn note_stop(&self, lender: LenderId) -> Result<(), Error> {
+        self.put(&records::stop_key(lender), MARK, Some(LONGEST_RESTART))
     }
 
     /// The addresses of lenders that were listed without the cluster's secret. They are no part of the roster.
@@ -306,14 +313,9 @@ impl Directory {
 
     /// Unlists a lender that has stopped for good, but [strikes](Self::strike_off) nothing off. Another that has taken its address stays.
     pub fn forget_lender(&self, member: &Member) -> Result<(), Error> {
-        let roster_key = records::roster_key(member.address);
-        self.change(&roster_key, |pair| {
-            let entries = Entries::from_iter(pair.and_then(|pair| signed::open(&self.connection.secret, pair)));
-            let is_listed =
-                records::decode(&entries, &roster_key).is_some_and(|it: LenderRecord| it.member.id == member.id);
-            let keys = [records::alive_key, records::drain_key, records::capacity_key].map(|key| key(member.id));
-            keys.into_iter().chain(is_listed.then(|| roster_key.clone())).map(|key| TxnOp::delete(key, None)).collect()
-        })
+        self.wait_for(
+            self.connection.call(async |client| holders::unlist(client, &self.connection.secret, member).await),
+        )
     }
 
     /// Asks all jobs to move their copies off a lender, or takes that back.
@@ -438,14 +440,9 @@ impl Directory {
 
     /// Stores a value with its signature, for a `time` or for good.
     fn put(&self, key: &str, value: &[u8], time: Option<Duration>) -> Result<(), Error> {
-        let value = signed::sign(&self.connection.secret, key, value);
-        self.wait_for(self.connection.call(async |client| {
-            let mut options = PutOptions::new();
-            if let Some(time) = time {
-                options = options.with_lease(client.lease_grant(time.as_secs().cast_signed(), None).await?.id());
-            }
-            access::change(client, key, |_| vec![TxnOp::put(key, value.clone(), Some(options.clone()))]).await
-        }))
+        self.wait_for(
+            self.connection.call(async |client| access::put(client, &self.connection.secret, key, value, time).await),
+        )
     }
 
     /// Changes an entry, if there is one, and leaves it under its lease.

@@ -50,7 +50,7 @@ fn follow(listing: &Listing, mut keeper: HolderKeeper, mut check: impl FnMut() -
         if seen_at.elapsed() >= STRIKE_NOTICE_TIME / 2 {
             keeper.forget();
         }
-        keeper.keep();
+        keeper.keep(|_| false);
         let Some(now_absent) = keeper.lists().map(|lists| lists.absent()) else { continue };
         seen_at = Instant::now();
         if !now_absent.is_subset(&absent) {

@@ -217,6 +217,8 @@ pub struct Ledger<M> {
     pub is_draining: bool,
     /// See [`Room::is_stopping`].
     pub is_stopping: bool,
+    /// See [`Room::is_overdue`].
+    pub is_overdue: bool,
     /// A job has said that it [waits](Command::AwaitSuccessor) for this lender to make way. Whoever acts on that takes it back.
     pub is_successor_awaited: bool,
     /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
@@ -248,6 +250,7 @@ impl<M> Ledger<M> {
             shed_connections: AtomicU64::new(0),
             is_draining: false,
             is_stopping: false,
+            is_overdue: false,
             is_successor_awaited: false,
             max_notes_bytes: usize::MAX,
             notes_bytes: Arc::default(),
@@ -669,6 +672,7 @@ impl<M> Ledger<M> {
             shrinks_to_bytes: (self.excess_bytes() > 0 || self.target_bytes == 0).then_some(self.target_bytes),
             is_draining: self.is_draining,
             is_stopping: self.is_stopping,
+            is_overdue: self.is_overdue,
             is_slow: self.is_slow(),
             appeal,
             has_news: self.accounts.get(&job).is_some_and(|account| account.absence.has_news()),

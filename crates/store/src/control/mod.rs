@@ -336,7 +336,12 @@ impl Driver {
             }
             for order in orders {
                 match order {
-                    Order::Whole(whole) => self.coordinator.handle_whole(whole),
+                    Order::Whole(whole) => {
+                        for departure in &whole.departures {
+                            self.coordinator.handle_departure(&departure.lender, departure.rest());
+                        }
+                        self.coordinator.handle_whole(whole);
+                    }
                     Order::Members(members) => {
                         self.members.clone_from(&members);
                         let was_short = self.waiting.take().is_some();

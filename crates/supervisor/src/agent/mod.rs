@@ -555,7 +555,10 @@ impl Agent {
         let permit = self.permit.clone().expect("a job that was admitted has a permit");
         thread::spawn(move || {
             loop {
-                audience.set_members(members.next_change_noting(|leased| permit.set_members(leased)));
+                audience.set_members(members.next_change_noting(|watch, leased| {
+                    permit.set_members(leased);
+                    audience.note_departures(|lender| watch.has_stopped(lender));
+                }));
             }
         });
         if self.request.record.reserved_bytes > 0 {

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use farside_cluster::directory::JobRecord;
+use farside_cluster::directory::{JobRecord, LenderRecord};
 use farside_e2e::{Cluster, Ledger, Proxy, Run, Running, Signal, command, listening, signal, wait_for, wait_until};
 
 fn curl(arguments: &[&str]) -> String {
@@ -194,6 +194,41 @@ fn cluster_with_a_backup() -> (Cluster, Proxy, String) {
     std::thread::sleep(Duration::from_secs(1));
     restart_etcd_after(&mut cluster, "cp -r etcd backup");
     (cluster, proxy, through_proxy)
+}
+
+#[test]
+fn a_restored_etcd_does_not_bring_back_lenders_that_have_left_in_good_order() {
+    let (mut cluster, _proxy, _) = cluster_with_a_backup();
+    let old = cluster.directory().roster().unwrap();
+    let is_gone =
+        |record: &&LenderRecord| [0, 1].map(|lender| cluster.address(lender)).contains(&record.member.address);
+    let gone = Vec::from_iter(old.iter().filter(is_gone).map(|record| record.member.id));
+    let witness = cluster.add_lender_with(&["--capacity=192MiB"]);
+    (0..2).for_each(|lender| assert_eq!(cluster.stop(lender), 0));
+    cluster.restart(0);
+    std::thread::sleep(Duration::from_secs(3));
+    restart_etcd_after(&mut cluster, RESTORE);
+    let directory = cluster.directory();
+    wait_until("the lists to lack them", || {
+        directory.lender_lists().is_ok_and(|lists| {
+            let mut listed = lists.holders.keys().chain(lists.roster.iter().map(|member| &member.id));
+            lists.roster.iter().any(|member| member.address == cluster.address(witness))
+                && !listed.any(|id| gone.contains(id))
+        })
+    });
+}
+
+#[test]
+fn a_cancellation_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    let job = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
+    proxy.set_cut(true);
+    restart_etcd_after(&mut cluster, RESTORE);
+    let cancel = cluster.farside(&["cancel", "nightly"]).start();
+    std::thread::sleep(Duration::from_secs(1));
+    proxy.set_cut(false);
+    cancel.finish().success();
+    wait_until("the job's end", || !job.process.is_running());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! All lenders are told to stop at once, as by a package's upgrade on every machine.
 
-use farside_e2e::{Cluster, Ledger, Signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, wait_until};
 
 fn stop_all_beside_a_job(lenders: usize) -> (Cluster, Ledger) {
     let cluster = Cluster::with_options(lenders, &["--capacity=256MiB", "--stop-timeout=2s"], false);
@@ -39,4 +39,38 @@ fn lenders_that_all_stop_keep_both_copies_for_a_job_that_allocates_nothing() {
     std::thread::sleep(std::time::Duration::from_secs(3));
     job.run(&["check", "write", "check"]);
     assert!((0..2).all(|lender| cluster.process(lender).is_running()));
+}
+
+#[test]
+fn a_step_that_begins_while_lenders_are_away_waits_for_their_successors() {
+    for stopped in [2, 4] {
+        let mut cluster = Cluster::start(4, "128MiB");
+        let mut script = cluster.run(&["--local-memory=48MiB", "--reserve=160MiB"], "sh");
+        script
+            .args(["-c", "echo ready; read line; \"$0\"; exit $?"])
+            .arg(Program::compile("cluster/ledger.c", &[]).far);
+        let mut job = Ledger::from(script.start());
+        job.process.wait_for_output("ready");
+        (0..stopped).for_each(|lender| assert_eq!(cluster.stop(lender), 0));
+        job.process.send_line("go");
+        job.begin("allocate 140");
+        wait_until("a wait or an answer", || {
+            job.process.stderr().contains("wait") || job.process.stdout().contains('#')
+        });
+        (0..stopped).for_each(|lender| cluster.restart(lender));
+        assert_eq!(job.answer(), "ok", "{stopped} stopped: {}", job.process.stderr());
+    }
+}
+
+#[test]
+fn a_queued_job_that_fits_only_with_stopped_lenders_may_be_retried() {
+    let mut cluster = Cluster::start(4, "100MiB");
+    let mut first = Ledger::start(&cluster, &["--reserve=40MiB"]);
+    first.run(&["check"]);
+    let queued = Ledger::start(&cluster, &["--reserve=120MiB", "--unreachable-timeout=2s"]);
+    queued.process.wait_for_output("no room yet");
+    for lender in 0..2 {
+        cluster.stop(lender);
+    }
+    queued.finish().failure(75, &["have just stopped"]);
 }

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::BoolishValueParser;
 use farside_cluster::directory::{Directory, JobState, LenderRecord};
 use farside_lender::{Config, JobBandwidth, Lender, caretaker};
-use farside_wire::{JobId, Member, SLAB_UNIT_BYTES, Secret};
+use farside_wire::{JobId, LONGEST_RESTART, Member, SLAB_UNIT_BYTES, Secret};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
@@ -268,6 +268,10 @@ pub fn run(options: &Options) -> Result<()> {
     let was_forced =
         serve(&lender, sizing, Presence::new(member.clone(), secret.clone()), &directory, signals, &resized, options);
 
+    if !was_forced {
+        // Without the note, only the processes that have seen this lender stop wait for its successor.
+        let _ = directory.note_stop(member.id);
+    }
     let used_bytes = lender.counters().used_bytes;
     if used_bytes > 0 && !was_forced {
         // It is about to count as a lost host. With an earlier one, a suspended job's data would be in doubt for good.
@@ -416,7 +420,7 @@ fn serve(
         for job in goodbyes.unannounced(turn, &watch) {
             directory.announce_exit_later(job);
         }
-        holder_keeper.keep();
+        holder_keeper.keep(|other| watch.has_left_empty(other));
         watch.keep_listed(&lender.jobs().into_iter().collect());
         for (job, fate) in watch.take_ends() {
             lender.with_book(|book| book.note_end(job, fate));
@@ -462,6 +466,9 @@ fn serve(
             let bytes @ 1.. = lender.last_copy_bytes(if is_empty { &[] } else { &last_listed }) else { return false };
             if !std::mem::replace(&mut is_staying, true) {
                 tracing::error!(bytes, "{STAYING}");
+            }
+            if deadline.is_some_and(|deadline| deadline.elapsed() >= LONGEST_RESTART) {
+                lender.announce_overdue();
             }
         }
         watch.wait(SWEEP_INTERVAL);

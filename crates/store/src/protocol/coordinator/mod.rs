@@ -114,7 +114,7 @@ pub(crate) struct Coordinator {
     reviews: u64,
     review_at: Duration,
     /// The lenders that are stopping are not asked to make way again before then.
-    ask_for_successors_at: Duration,
+    restarts: restarts::Restarts,
     rng: fastrand::Rng,
 }
 
@@ -152,7 +152,7 @@ impl Coordinator {
             lacks_lenders: None,
             reviews: 0,
             review_at: Duration::ZERO,
-            ask_for_successors_at: Duration::ZERO,
+            restarts: restarts::Restarts::default(),
             rng: fastrand::Rng::with_seed(seed),
         }
     }

@@ -348,10 +348,7 @@ impl Coordinator {
     /// Whether a second host, or the lenders' restart, might be all that it lacks, and the job waits for one.
     fn lacks_only_a_host(&self, reservation: &Reservation, survey: &Survey) -> bool {
         let fits = || reservation.bytes() <= survey.usable(&self.peers).map(|(_, books)| books.free_bytes).sum();
-        self.peers.awaits_second_host
-            && (self.is_child || self.view.read().peak_reserved_bytes > 0)
-            && (self.awaits_restarts(reservation.bytes(), reservation.was_told_of)
-                || (self.peers.is_cut_off() && fits()))
+        self.awaits_restarts(reservation.bytes(), reservation.was_told_of) || (self.awaits_any_host() && fits())
     }
 
     /// False if it must be refused.

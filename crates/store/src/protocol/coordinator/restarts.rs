@@ -3,48 +3,95 @@
 //! Such lenders take no copies, and all stay, as none counts on another that is stopping. A job that needs nothing keeps both its copies so.
 //! One whose allocation, write or sync needs their room asks them to leave in turns, and waits for their successors.
 //! While two hosts serve, an allocation waits for a limited time, and asks only once a lender has come back.
+//!
+//! **The rule:** a lender that was told to stop is expected back until [`LONGEST_RESTART`] after it has left, or else after its
+//! `--stop-timeout`. No process counts that from its own start. A lender that stays says itself when it is overdue, and the agent
+//! tells every process when one has left.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use farside_wire::control::Command;
+use farside_wire::{LONGEST_RESTART, LenderId, Member};
 
 use super::Coordinator;
 use super::peers::{Lender, Peers};
 
-/// A lender is expected to leave for this long after it was told to stop, and back for as long after it has left. A machine's reboot takes less.
-const LONGEST_RESTART: Duration = Duration::from_secs(120);
 /// A lender forgets the request at each of its looks, which come about as often.
 const ASKING_PERIOD: Duration = Duration::from_millis(200);
+/// So long after a successor has come, the agent has had it hold the job's reservation, and the job counts on its room.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 
-/// Whether a lender that was told to stop has lately been replaced. Nothing else tells a restart from a stop.
-fn are_lenders_returning(peers: &Peers) -> bool {
-    let newcomers = answering(peers).filter(|new| peers.now < new.known_since + LONGEST_RESTART);
-    let replaces = |new: &Lender, old: &Lender| {
-        new.member.address == old.member.address
-            || (new.member.host == old.member.host && new.known_since > old.stopping_since)
-    };
-    let mut stopped = peers.iter().filter(|(_, old)| old.room.is_stopping && !old.is_up());
-    stopped.any(|(_, old)| newcomers.clone().any(|new| replaces(new, old)))
+#[derive(Default)]
+pub(super) struct Restarts {
+    /// The lenders that have left by the agent's word, each with its address and the time until which it is expected back.
+    departures: BTreeMap<LenderId, (SocketAddr, Duration)>,
+    ask_at: Duration,
+}
+
+impl Restarts {
+    /// The lenders that were told to stop, and have lately left. Some may come twice.
+    fn departed<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = (LenderId, SocketAddr)> + 'a {
+        let told = self.departures.iter().filter(|(_, (_, until))| peers.now < *until);
+        let seen = lately_stopped(peers).map(|old| (old.member.id, old.member.address));
+        told.map(|(&id, &(address, _))| (id, address)).chain(seen)
+    }
+
+    /// Whether a lender that was told to stop has lately been replaced. Nothing else tells a restart from a stop.
+    fn are_lenders_returning(&self, peers: &Peers) -> bool {
+        let newcomers = answering(peers).filter(|new| peers.now < new.known_since + LONGEST_RESTART);
+        let replaces = |new: &Lender, old: &Lender| {
+            new.member.address == old.member.address
+                || (new.member.host == old.member.host && new.known_since > old.stopping_since)
+        };
+        stopped(peers).any(|old| newcomers.clone().any(|new| replaces(new, old)))
+            || self.departed(peers).any(|old| successor(old, peers).is_some())
+    }
+
+    /// How many lenders have been told to stop, and may yet be replaced.
+    fn expected_lenders(&self, peers: &Peers) -> usize {
+        let are_returning = self.are_lenders_returning(peers);
+        let leaving = answering(peers).filter(|it| it.room.is_stopping && (are_returning || !it.room.is_overdue));
+        let has_settled = |new: &Lender| !new.is_stranger && peers.now >= new.known_since + SETTLING_TIME;
+        let absent = self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(has_settled));
+        BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|(id, _)| id))).len()
+    }
+}
+
+/// The lenders that have told this process that they are stopping, and have gone.
+fn stopped(peers: &Peers) -> impl Iterator<Item = &Lender> {
+    peers.iter().map(|(_, lender)| lender).filter(|lender| lender.room.is_stopping && !lender.is_up())
+}
+
+/// Those of the [`stopped`] lenders whose time to return has not run out.
+pub(super) fn lately_stopped(peers: &Peers) -> impl Iterator<Item = &Lender> {
+    stopped(peers).filter(|lender| peers.now < lender.suspected_at + LONGEST_RESTART)
+}
+
+fn successor((id, address): (LenderId, SocketAddr), peers: &Peers) -> Option<&Lender> {
+    answering(peers).find(|new| new.member.address == address && new.member.id != id)
 }
 
 fn answering(peers: &Peers) -> impl Iterator<Item = &Lender> + Clone {
     peers.iter().map(|(_, lender)| lender).filter(|lender| lender.is_up() && lender.served_bytes.is_some())
 }
 
-/// How many lenders have been told to stop, and may yet be replaced.
-fn restarting_lenders(peers: &Peers) -> usize {
-    let are_returning = are_lenders_returning(peers);
-    let is_expected = |old: &Lender| {
-        if old.is_up() {
-            return are_returning || peers.now < old.stopping_since + LONGEST_RESTART;
-        }
-        peers.now < old.suspected_at + LONGEST_RESTART
-            && !answering(peers).any(|new| new.member.address == old.member.address)
-    };
-    peers.iter().filter(|(_, lender)| lender.room.is_stopping && is_expected(lender)).count()
-}
-
 impl Coordinator {
+    /// Takes the agent's word that a lender has stopped, and is expected back for the `rest` of its time.
+    pub fn handle_departure(&mut self, lender: &Member, rest: Duration) {
+        let (now, departures) = (self.peers.now, &mut self.restarts.departures);
+        departures.insert(lender.id, (lender.address, now + rest));
+        departures.retain(|_, (_, until)| now < *until);
+    }
+
+    /// Whether fewer than two hosts serve a job that has had far memory, or may have. It then waits for any that may come.
+    pub(super) fn awaits_any_host(&self) -> bool {
+        self.peers.awaits_second_host
+            && self.peers.is_cut_off()
+            && (self.is_child || self.view.read().peak_reserved_bytes > 0)
+    }
+
     /// Whether an allocation for which there is no room waits for the lenders' successors. One that `has_waited` does so until the last is there.
     ///
     /// The loss of a single lender is [made up for](super::shortfall), so a rolling restart puts off no refusal.
@@ -53,10 +100,10 @@ impl Coordinator {
         if !peers.awaits_second_host {
             return false;
         }
-        if peers.is_cut_off() && peers.iter().any(|(_, lender)| lender.is_stopping()) {
+        if self.awaits_any_host() && peers.iter().any(|(_, lender)| lender.is_stopping()) {
             return true;
         }
-        match restarting_lenders(peers) {
+        match self.restarts.expected_lenders(peers) {
             0 => false,
             1 => has_waited,
             _ => has_waited || peers.is_cut_off() || self.granted_bytes + bytes <= self.shortfall.whole_bytes(),
@@ -65,17 +112,17 @@ impl Coordinator {
 
     /// A turn leaves data with one copy until the successor is there. An allocation that can be refused does not take that risk blindly.
     pub(super) fn ask_for_an_allocations_room(&mut self) {
-        if self.peers.is_cut_off() || are_lenders_returning(&self.peers) {
+        if self.peers.is_cut_off() || self.restarts.are_lenders_returning(&self.peers) {
             self.ask_for_successors();
         }
     }
 
     /// Tells the lenders that are stopping that the job waits for their successors. Call it for as long as that is so.
     pub(super) fn ask_for_successors(&mut self) {
-        if self.peers.now < self.ask_for_successors_at {
+        if self.peers.now < self.restarts.ask_at {
             return;
         }
-        self.ask_for_successors_at = self.peers.now + ASKING_PERIOD;
+        self.restarts.ask_at = self.peers.now + ASKING_PERIOD;
         let stopping = self.peers.iter().filter(|(_, lender)| lender.is_up() && lender.room.is_stopping);
         for peer in Vec::from_iter(stopping.map(|(peer, _)| peer)) {
             self.peers.send(peer, Command::AwaitSuccessor);

@@ -140,7 +140,12 @@ impl Shortfall {
             |peer: &Peer| Member { capacity_bytes: self.offers[peer].last_bytes, ..peers[*peer].member.clone() };
         Outlook {
             lenders: answering.map(|(_, lender)| lender.member.clone()).collect(),
-            whole: Whole { bytes: self.whole_bytes, lenders: self.whole.iter().map(offer).collect() },
+            stopped: super::restarts::lately_stopped(peers).map(|lender| lender.member.id).collect(),
+            whole: Whole {
+                bytes: self.whole_bytes,
+                lenders: self.whole.iter().map(offer).collect(),
+                departures: Vec::new(),
+            },
         }
     }
 

@@ -1,13 +1,15 @@
 //! Lenders are restarted, one at a time or many at once, and the jobs hear of each step late. No allocation may be refused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use farside_lender::caretaker::last_copy_bytes;
-use farside_wire::SLAB_UNIT_BYTES;
+use farside_lender::ledger::Ledger;
+use farside_wire::{LONGEST_RESTART, LenderId, Member, SLAB_UNIT_BYTES, Secret};
 
 use super::sizing::Sizing;
-use super::{Cluster, host_count};
-use crate::protocol::{Config, Notice, Placement};
+use super::{Cluster, Lender, host_count};
+use crate::protocol::{Config, Coordinator, Notice, Placement};
 
 impl Cluster {
     /// For a short time or a long one, the jobs free slabs and take new ones. Together they never have more than `most_units`.
@@ -85,6 +87,48 @@ impl Cluster {
         (0..150).for_each(|_| self.step_unchecked());
     }
 
+    /// The lenders that are stopping say whether they are overdue, given when their `--stop-timeout` ends.
+    fn hold_to(&mut self, stop_deadline: Duration) {
+        for ledger in self.lenders.iter_mut().flat_map(|it| &mut it.ledger).filter(|it| it.is_stopping) {
+            ledger.is_overdue = self.now >= stop_deadline + LONGEST_RESTART;
+        }
+    }
+
+    fn leave(&mut self, index: usize) {
+        (self.lenders[index].ledger, self.lenders[index].is_listed) = (None, false);
+        self.announce();
+    }
+
+    fn ask_for(&mut self, slabs: usize) {
+        self.jobs[0].coordinator.handle_reserve(0, &vec![2 * SLAB_UNIT_BYTES; slabs], Placement::new(0));
+        (self.jobs[0].is_reserving, self.jobs[0].refusals) = (true, 0);
+    }
+
+    /// Goes on for a `time`, or until the job has its answer. True if it has.
+    fn is_answered_within(&mut self, time: Duration, stop_deadline: Duration) -> bool {
+        let end = self.now + time;
+        while self.jobs[0].is_reserving && self.now < end {
+            self.hold_to(stop_deadline);
+            self.let_one_leave();
+            self.step_unchecked();
+        }
+        !self.jobs[0].is_reserving
+    }
+
+    /// The job's process ends, and the next knows only what the agent tells it.
+    fn begin_next_step(&mut self) {
+        let (job, now) = (&mut self.jobs[0], self.now);
+        let whole = job.view.read().outlook.whole.clone();
+        let config = Config::new(job.id.heap(2), Secret::from_bytes(b""));
+        (job.id, job.view) = (config.job, Arc::default());
+        let config = Config { awaits_second_host: true, is_child: true, ..config };
+        job.coordinator = Coordinator::new(Arc::clone(&job.view), &config, 1);
+        job.coordinator.set_time(now);
+        job.sessions.clear();
+        self.announce();
+        self.jobs[0].coordinator.handle_whole(whole);
+    }
+
     /// Ends a lender that a job has asked to make way, if it has no last copy.
     fn let_one_leave(&mut self) -> Option<usize> {
         let job = self.jobs[0].id;
@@ -96,9 +140,18 @@ impl Cluster {
             let others = Vec::from_iter(stocks.iter().filter(|(other, _)| *other != index).map(|(_, stock)| stock));
             ledger.is_successor_awaited && last_copy_bytes(&ledger.stock(job), &others, |_| true) == 0
         })?;
-        (self.lenders[leaver].ledger, self.lenders[leaver].is_listed) = (None, false);
-        self.announce();
+        self.leave(leaver);
         Some(leaver)
+    }
+
+    /// A new lender takes the host and the address of one that has left.
+    fn start_successor(&mut self, index: usize) {
+        let old = self.lenders[index].member.clone();
+        let member = Member::new(LenderId(self.lenders.len() as u64), old.address, old.host, UNITS * SLAB_UNIT_BYTES);
+        let ledger = Some(Ledger::new(member.capacity_bytes));
+        self.lenders[index].is_listed = false;
+        self.lenders.push(Lender { member, ledger, is_silent: false, is_listed: true });
+        self.announce();
     }
 
     /// Each lender that leaves has a successor two seconds later.
@@ -115,44 +168,111 @@ impl Cluster {
     }
 }
 
+/// The allocation must be granted. With `has_help`, an operator restarts the first lender by force.
+fn allocate_during_a_restart(lenders: usize, stopping: usize, slabs: usize, has_help: bool) {
+    for seed in 0..5 {
+        let mut cluster = Cluster::with_a_waiting_job(seed, lenders, slabs);
+        cluster.stop_together(stopping);
+        if has_help {
+            (cluster.lenders[0].ledger, cluster.lenders[0].is_listed) = (None, false);
+            cluster.join("0".into(), UNITS);
+        }
+        cluster.ask_for(20);
+        cluster.take_turns_until(|it| !it.jobs[0].is_reserving);
+        assert_eq!(cluster.jobs[0].refusals, 0, "seed {seed}, {stopping} of {lenders}: {:?}", cluster.books());
+    }
+}
+
 #[test]
 fn an_allocation_waits_for_as_many_turns_of_a_restart_as_it_needs() {
-    for seed in 0..5 {
-        for (lenders, stopping, slabs) in [(4, 4, 14), (8, 8, 65), (8, 6, 65)] {
-            let mut cluster = Cluster::with_a_waiting_job(seed, lenders, slabs);
-            cluster.stop_together(stopping);
-            if stopping < lenders {
-                // While two hosts serve, the turns begin once a lender has come back.
-                (cluster.lenders[0].ledger, cluster.lenders[0].is_listed) = (None, false);
-                cluster.join("0".into(), UNITS);
-            }
-            cluster.jobs[0].coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 20], Placement::new(0));
-            cluster.jobs[0].is_reserving = true;
-            cluster.take_turns_until(|it| !it.jobs[0].is_reserving);
-            assert_eq!(cluster.jobs[0].refusals, 0, "seed {seed}, {stopping} of {lenders}: {:?}", cluster.books());
-        }
-    }
+    allocate_during_a_restart(4, 4, 14, false);
+    allocate_during_a_restart(8, 8, 65, false);
+    allocate_during_a_restart(8, 6, 65, true);
+}
+
+/// An open bug: see journal/bugs/allocation-waits-for-lenders-that-never-return.md.
+#[test]
+#[should_panic(expected = "the turns have stopped")]
+fn the_turns_begin_by_themselves_if_six_of_eight_lenders_restart() {
+    allocate_during_a_restart(8, 6, 65, false);
 }
 
 #[test]
 fn an_allocation_is_refused_and_costs_no_copy_if_stopped_lenders_never_return() {
     for (lenders, stopping, slabs) in [(5, 3, 45), (8, 6, 65)] {
         let mut cluster = Cluster::with_a_waiting_job(0, lenders, slabs);
+        let stop_deadline = cluster.now;
         cluster.stop_together(stopping);
-        // The second is not made to wait all over again.
-        for seconds in [130, 20] {
-            let deadline = cluster.now + Duration::from_secs(seconds);
-            cluster.jobs[0].coordinator.handle_reserve(0, &[2 * SLAB_UNIT_BYTES; 5], Placement::new(0));
-            (cluster.jobs[0].is_reserving, cluster.jobs[0].refusals) = (true, 0);
-            while cluster.jobs[0].is_reserving {
-                assert!(cluster.now < deadline, "{stopping} of {lenders}: no answer");
-                cluster.let_one_leave();
-                cluster.step_unchecked();
+        // The second is not made to wait all over again, nor is the next step's.
+        for (seconds, is_next_step) in [(130, false), (20, false), (20, true)] {
+            if is_next_step {
+                cluster.begin_next_step();
             }
+            cluster.ask_for(5);
+            let is_answered = cluster.is_answered_within(Duration::from_secs(seconds), stop_deadline);
+            assert!(is_answered, "{stopping} of {lenders}: no answer");
             assert_eq!(cluster.jobs[0].refusals, 1);
             assert_eq!(cluster.living().count(), lenders, "a lender was sent away");
         }
     }
+}
+
+#[test]
+fn an_allocation_waits_for_lenders_that_are_within_their_stop_timeout() {
+    let (mut cluster, stop_timeout) = (Cluster::with_a_waiting_job(0, 4, 30), 2 * LONGEST_RESTART);
+    let stop_deadline = cluster.now + stop_timeout;
+    cluster.stop_together(2);
+    cluster.ask_for(5);
+    assert!(!cluster.is_answered_within(stop_timeout, stop_deadline));
+    for index in 0..2 {
+        cluster.leave(index);
+        cluster.join(index.to_string(), UNITS);
+        cluster.run_until("repaired", Cluster::is_repaired);
+    }
+    assert!(cluster.is_answered_within(LONGEST_RESTART, stop_deadline));
+    assert_eq!(cluster.jobs[0].refusals, 0);
+}
+
+#[test]
+fn a_new_step_waits_for_lenders_that_have_left_and_only_for_the_rest_of_their_time() {
+    const REST: Duration = Duration::from_secs(30);
+    for (staying, do_return) in [(2, true), (2, false), (0, true), (0, false)] {
+        let mut cluster = Cluster::with_a_waiting_job(0, 4, 1);
+        // The agent lists them for a little longer, so the step finds that they refuse, as dead ones do.
+        for lender in &mut cluster.lenders[staying..] {
+            lender.ledger = None;
+        }
+        cluster.begin_next_step();
+        for lender in &cluster.lenders[staying..] {
+            cluster.jobs[0].coordinator.handle_departure(&lender.member, REST);
+        }
+        cluster.ask_for(35);
+        assert!(!cluster.is_answered_within(REST / 2, cluster.now), "{staying} stay");
+        (staying..4).for_each(|index| cluster.leave(index));
+        assert!(!cluster.is_answered_within(REST / 2 - Duration::from_secs(1), cluster.now), "{staying} stay");
+        if do_return {
+            (staying..4).for_each(|index| cluster.start_successor(index));
+        }
+        assert!(cluster.is_answered_within(REST, cluster.now), "{staying} stay");
+        assert_eq!(cluster.jobs[0].refusals, u32::from(!do_return), "{staying} stay");
+    }
+}
+
+#[test]
+fn a_waiting_allocation_is_not_refused_before_the_successors_hold_its_reservation() {
+    let mut cluster = Cluster::new(0, &Vec::from_iter((0..4).map(|host| (host, UNITS))), 1, 2);
+    cluster.hold(0, UNITS - 4);
+    (0..50).for_each(|_| cluster.step());
+    (2..4).for_each(|index| cluster.leave(index));
+    cluster.begin_next_step();
+    for lender in &cluster.lenders[2..] {
+        cluster.jobs[0].coordinator.handle_departure(&lender.member, LONGEST_RESTART);
+    }
+    cluster.ask_for(35);
+    assert!(!cluster.is_answered_within(Duration::from_secs(10), cluster.now));
+    (2..4).for_each(|index| cluster.start_successor(index));
+    assert!(cluster.is_answered_within(LONGEST_RESTART, cluster.now));
+    assert_eq!(cluster.jobs[0].refusals, 0);
 }
 
 #[test]

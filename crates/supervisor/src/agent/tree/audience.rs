@@ -5,11 +5,11 @@ use std::fs::File;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use farside_cluster::directory::Cancellation;
 use farside_launch::{Event, Link};
-use farside_wire::{LenderId, Member, Outlook, Whole, can_repair_any_loss};
+use farside_wire::{Departure, LenderId, Member, Outlook, Whole, can_repair_any_loss};
 use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::agent::freeing::Freer;
@@ -30,6 +30,8 @@ struct State {
     unlisted: Vec<Member>,
     /// That of the foremost program, which hears of lenders even while etcd is out of reach.
     outlook: Outlook,
+    /// The job's lenders that were told to stop, and have left. Each is noted once, so that no program's wait begins anew.
+    departures: Vec<Departure>,
     /// The programs that use the lenders, by process slot.
     listeners: BTreeMap<usize, mpsc::Sender<Event>>,
     /// All that have a process slot, by process id.
@@ -48,18 +50,45 @@ impl State {
     }
 
     fn note_members(&self) {
-        self.checkpoint.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook), &[]);
+        self.checkpoint.write(Key::Members, &(&self.members, &self.unlisted, &self.outlook, &self.departures), &[]);
+    }
+
+    fn known_lenders(&self) -> impl Iterator<Item = &Member> {
+        let mut seen = BTreeSet::new();
+        self.members.iter().chain(&self.unlisted).chain(&self.outlook.lenders).filter(move |it| seen.insert(it.id))
+    }
+
+    fn whole(&self) -> Whole {
+        let departures = self.departures.iter().filter(|it| !it.rest().is_zero()).cloned().collect();
+        Whole { departures, ..self.outlook.whole.clone() }
+    }
+
+    fn note_departures(&mut self, has_stopped: impl Fn(LenderId) -> bool) {
+        let is_new = |it: &&Member| has_stopped(it.id) && self.departures.iter().all(|old| old.lender.id != it.id);
+        let departure = |lender: &Member| Departure { lender: lender.clone(), at: SystemTime::now() };
+        let new = Vec::from_iter(self.known_lenders().filter(is_new).map(departure));
+        if new.is_empty() {
+            return;
+        }
+        let known = BTreeSet::from_iter(self.known_lenders().map(|it| it.id));
+        self.departures.retain(|old| known.contains(&old.lender.id) || !old.rest().is_zero());
+        self.departures.extend(new);
+        self.note_members();
+        for listener in self.listeners.values() {
+            let _ = listener.send(Event::Whole(self.whole()));
+        }
     }
 }
 
 impl Audience {
     pub fn new(pages: &Pages, checkpoint: Checkpoint) -> Self {
-        let (members, unlisted, outlook) = pages.read(Key::Members).unwrap_or_default();
+        let (members, unlisted, outlook, departures) = pages.read(Key::Members).unwrap_or_default();
         Self(Arc::new(Mutex::new(State {
             checkpoint,
             members,
             unlisted,
             outlook,
+            departures,
             cancellation: pages.read(Key::Cancellation),
             ..State::default()
         })))
@@ -80,10 +109,23 @@ impl Audience {
     /// Only the foremost program is believed, since a child may have given up its rights.
     pub fn set_outlook(&self, slot: usize, outlook: Outlook) {
         let mut state = self.state();
-        if state.listeners.keys().all(|&other| other >= slot) && !outlook.lenders.is_empty() {
+        if state.listeners.keys().any(|&other| other < slot) {
+            return;
+        }
+        // A stopping lender that answers again had only fallen silent. Its time begins when it does leave.
+        let seemed_stopped = std::mem::replace(&mut state.outlook.stopped, outlook.stopped.clone());
+        let is_back = |id| seemed_stopped.contains(&id) && outlook.lenders.iter().any(|lender| lender.id == id);
+        state.departures.retain(|departure| !is_back(departure.lender.id));
+        state.note_departures(|lender| outlook.stopped.contains(&lender));
+        if !outlook.lenders.is_empty() {
             state.outlook = outlook;
             state.note_members();
         }
+    }
+
+    /// Tells all programs, now and later, which of the job's lenders have stopped, and so are expected back.
+    pub fn note_departures(&self, has_stopped: impl Fn(LenderId) -> bool) {
+        self.state().note_departures(has_stopped);
     }
 
     /// The job is due the lenders that hold its reservation, even if one is lost before any program has heard from it.
@@ -96,7 +138,7 @@ impl Audience {
 
     /// What the job is due.
     pub(super) fn whole(&self) -> Whole {
-        self.state().outlook.whole.clone()
+        self.state().whole()
     }
 
     pub fn listed(&self) -> Vec<Member> {
@@ -105,10 +147,7 @@ impl Audience {
 
     /// Every lender that a program may be using.
     pub fn members(&self) -> Vec<Member> {
-        let state = self.state();
-        let (all, mut seen) =
-            (state.members.iter().chain(&state.unlisted).chain(&state.outlook.lenders), BTreeSet::new());
-        all.filter(|it| seen.insert(it.id)).cloned().collect()
+        self.state().known_lenders().cloned().collect()
     }
 
     /// The same for a new program, less those that are unlisted and refuse for now, or are silent and not needed.
@@ -120,10 +159,10 @@ impl Audience {
     pub(super) fn add_listener(&self, slot: usize, link: Arc<Link>, known: &(Vec<Member>, Whole), freer: &Freer) {
         let ((listener, events), mut state) = (mpsc::channel(), self.state());
         std::thread::spawn(move || events.iter().try_for_each(|event| link.send(&event)));
-        let members = state.likely_members(freer);
-        if (&members, &state.outlook.whole) != (&known.0, &known.1) {
+        let (members, whole) = (state.likely_members(freer), state.whole());
+        if (&members, &whole) != (&known.0, &known.1) {
             let _ = listener.send(Event::Members(members));
-            let _ = listener.send(Event::Whole(state.outlook.whole.clone()));
+            let _ = listener.send(Event::Whole(whole));
         }
         state.listeners.insert(slot, listener);
     }
@@ -184,5 +223,33 @@ impl Audience {
     /// Does nothing if that process has ended.
     pub fn signal(&self, pid: u32, signal: Signal) {
         self.state().processes.get(&pid).map(|process| pidfd_send_signal(process, signal));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn departed(audience: &Audience) -> Vec<LenderId> {
+        audience.whole().departures.iter().map(|departure| departure.lender.id).collect()
+    }
+
+    #[test]
+    fn a_departure_is_timed_once_unless_the_lender_had_only_fallen_silent() {
+        let [staying, leaving] = [1, 2].map(|id| Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), "", 1));
+        let both = Outlook { lenders: vec![staying.clone(), leaving.clone()], ..Outlook::default() };
+        let one = Outlook { lenders: vec![staying], stopped: vec![leaving.id], ..Outlook::default() };
+        let audience = Audience(Arc::default());
+        audience.set_members(both.lenders.clone());
+        audience.set_outlook(0, one.clone());
+        assert_eq!(departed(&audience), [leaving.id]);
+
+        audience.state().departures[0].at -= farside_wire::LONGEST_RESTART;
+        audience.note_departures(|lender| lender == leaving.id);
+        assert_eq!(departed(&audience), []);
+
+        audience.set_outlook(0, both);
+        audience.set_outlook(0, one);
+        assert_eq!(departed(&audience), [leaving.id]);
     }
 }
