@@ -54,6 +54,19 @@ impl Value {
         self.is(LLVMIsAGlobalValue)
     }
 
+    /// The bytes at this address, if it is that of a constant string which no other module can replace.
+    pub fn constant_text(self) -> Option<Vec<u8>> {
+        let is_fixed = self.is(LLVMIsAGlobalVariable)
+            && ffi!(LLVMIsGlobalConstant(self.0)) != 0
+            && ffi!(LLVMGetLinkage(self.0)) == llvm_sys::LLVMLinkage::LLVMPrivateLinkage;
+        let array = is_fixed.then(|| Self(ffi!(LLVMGetInitializer(self.0))))?;
+        (array.is(LLVMIsAConstantDataArray) && ffi!(LLVMIsConstantString(array.0)) != 0).then(|| {
+            let mut length = 0;
+            let data = ffi!(LLVMGetAsString(array.0, &mut length));
+            ffi!(std::slice::from_raw_parts(data.cast(), length)).to_vec()
+        })
+    }
+
     /// Whether this is `undef` or `poison`.
     pub fn is_undefined(self) -> bool {
         self.is(LLVMIsAUndefValue)

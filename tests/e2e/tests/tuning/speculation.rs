@@ -138,6 +138,18 @@ fn assert_is_foreseen(kind: &str, rows: u64, rows_per_wait: u64) {
 }
 
 #[test]
+fn sscanf_stores_numbers_into_far_records_without_a_fault() {
+    const ROWS: u64 = 30_000;
+    let (program, rows, folder) = (Program::compile("speculation/scanned.c", &[]), ROWS.to_string(), scratch());
+    let (cluster, path) = (Cluster::start(4, "256MiB"), folder.path().join("stats.json"));
+    let options = ["--local-memory", "48MiB", "--governor", "general", "--stats", path.to_str().unwrap()];
+    let (tuned, arguments) = (program.tune(&["16", "200000"]), ["128", &rows]);
+    assert_eq!(cluster.run(&options, tuned).args(arguments).success(), program.stock_output(&arguments));
+    let stats: Stats = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(stats.faults + stats.misses < ROWS / 4, "{} faults, {} misses", stats.faults, stats.misses);
+}
+
+#[test]
 fn twins_read_a_page_that_a_fault_has_mapped() {
     const ROWS: u64 = 100_000;
     let (program, rows, folder) = (Program::compile("speculation/faulted_page.c", &[]), ROWS.to_string(), scratch());

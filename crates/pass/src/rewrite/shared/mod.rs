@@ -10,8 +10,10 @@
 //! - An atomic works on such a copy too, and then exchanges it for the value that it started from, or starts again.
 //! - A pthread mutex is locked and unlocked by the runtime.
 //! - Library functions that only read a text are [given a copy](readers).
+//! - The numbers that `sscanf` reads are [stored after the call](scans).
 
 mod readers;
+mod scans;
 
 use super::advice::{Advice, PlannedAccess};
 use super::fast_paths::{call, shift};
@@ -26,6 +28,7 @@ use crate::ir::{Block, Builder, Function, Opcode, Value};
 use farside_abi::{Kind, MAX_WIDTH, SECTOR_BYTES};
 use farside_plan::Pattern;
 use readers::Reader;
+use scans::Scan;
 use std::ops::Range;
 
 const MARK: &str = "farside.shared";
@@ -51,7 +54,9 @@ pub fn mark_all(blocks: &[Block]) {
 
 fn mark_where(blocks: &[Block], is_free: &dyn Fn(&Access) -> bool) {
     for instruction in blocks.iter().flat_map(|block| block.instructions()) {
-        let is_known_call = Reader::of(instruction).is_some() || MutexCall::of(instruction).is_some();
+        let is_known_call = Reader::of(instruction).is_some()
+            || MutexCall::of(instruction).is_some()
+            || Scan::of(instruction).is_some();
         if Access::of(instruction).iter().any(is_free) || is_known_call {
             instruction.add_flag(MARK);
         }
@@ -129,6 +134,14 @@ pub fn arguments(nest: &Loop, advice: &Advice, defines: Defines) -> Vec<Section>
 
 /// Changes the marked instructions of a function. Says whether there were any.
 pub fn translate(function: Function, defines: Defines) -> bool {
+    for instruction in function.instructions().into_iter().filter(|&one| is_marked(one)) {
+        if let Some(scan) =
+            Scan::of(instruction).filter(|_| instruction.callee().is_some_and(|it| !defines(&it.name())))
+        {
+            instruction.remove_metadata(MARK);
+            scan.put_off_stores();
+        }
+    }
     let marked: Vec<_> = function.instructions().into_iter().filter(|one| one.has_metadata(MARK)).collect();
     if marked.is_empty() {
         return false;
