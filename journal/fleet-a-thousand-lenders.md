@@ -21,7 +21,35 @@ A job keeps a session with every lender, also with those that have nothing of it
 | The jobs' janitors | 3.0 | Asking each socket for its memory |
 | etcd and its clients | 0.7 | |
 
-On separate machines that is a fourteenth of a core for each job and a hundredth for each lender, which is why it has not mattered. The cure would be to ping seldom, or not to call, a lender that has nothing of the job. It was not tried: placement and the search for room rely on those answers.
+On separate machines that is a fourteenth of a core for each job and a hundredth for each lender, which is why it has not mattered. [A third of it is gone](#bounding-the-upkeep), which is not enough.
+
+## Bounding the upkeep
+
+- A heartbeat goes to every lender that has a copy or a promise of the job, and to 128 of the others in turn. Among 1,000, a job so learns of an unused lender's room or pause after up to 8 s. A refusal still asks them all.
+- A janitor measures 4 sockets a tick while no lane is in use, and 128 otherwise.
+- Beyond forty jobs, a lender's sweeps are 5 ms apart for each, up to a second.
+
+The first and the last change nothing for forty jobs on 120 lenders. They were measured only together, with TLS, once each, on a machine whose host took some of its time.
+
+| 1,000 lenders | Before | After |
+|---|---|---|
+| 100 jobs: heaps filled after | 57 s | 43 s |
+| Cores while they sleep | 24.1 | 16.3 |
+| Outcome | **`farside status` got no answer from etcd in time,** which ended the run | Repaired in 3.8 s, and all were right. Then etcd did not answer `status` either, while they exited |
+| 200 jobs | **One of the first 160 ended early,** after 150 s; its message was not kept | **The run did not end in 330 s,** and left no output |
+
+**So 200 jobs still do not hold.** What stands in the way was measured by thread, in cores:
+
+| Stage, with 100 jobs | Lenders' workers | Their main threads | Their caretakers | Agents and others | Stores | Janitors |
+|---|---|---|---|---|---|---|
+| Before, asleep | 7.7 to 8.7 | 3.0 to 3.3 | up to 1.2 | 1.5 | 3.7 to 4.8 | 2.5 to 3.2 |
+| After, as they wake and read | 11.6 | 2.7 | | 2.3 | 3.4 | 1.6 |
+| After, as they exit | 3 to 11 | 5.6 to 9.4 | 1.0 to 3.9 | 2.5 to 5.4 | | |
+
+We had guessed that the idle upkeep was all of it. But each job's start and exit also costs something at every lender: a session with its handshake, an entry from etcd, and a reclaim.
+That too is jobs times lenders, and comes in bursts. To end it, a job would have to call only a part of a large cluster, and placement, surveys and reservations all assume that it knows the whole.
+
+Forty jobs on 150 lenders did not collapse when all had only four cores: all were right, and the repair took 0.6 s.
 
 ## Steps up, at 0c93a12f
 

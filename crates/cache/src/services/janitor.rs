@@ -30,6 +30,8 @@ const READ_TICKS: u32 = 8;
 const PAUSE_AFTER_FAILURE_NS: u64 = 1_000_000_000;
 /// Sockets are measured at one system call each, and this many a tick on average.
 const SOCKETS_PER_TICK: usize = 128;
+/// And this many while no lane is in use, when they hold little.
+const SOCKETS_PER_IDLE_TICK: usize = 4;
 
 /// Returns once the process has been measured, and so the budget has a capacity.
 pub(crate) fn start(evictor: &'static Evictor) -> io::Result<()> {
@@ -80,7 +82,9 @@ struct Janitor {
     turned: (usize, Instant),
     other: RecentPeak,
     sockets: RecentPeak,
-    ticks_until_sockets: usize,
+    /// How many must pass their turn before all are measured again.
+    sockets_to_go: usize,
+    is_a_lane_in_use: bool,
     files: MappedFiles,
     /// For each lane, how long it has had requests in flight without being polled.
     quiet_ticks: Vec<u32>,
@@ -89,7 +93,7 @@ struct Janitor {
 impl Janitor {
     fn new(evictor: &'static Evictor, status: StatusFile) -> Self {
         let (&Evictor { budget, lanes, lines, .. }, period_start) = (evictor, Instant::now());
-        let (other, sockets, ticks_until_sockets, quiet_ticks) = Default::default();
+        let (other, sockets, sockets_to_go, is_a_lane_in_use, quiet_ticks) = Default::default();
         Self {
             budget,
             lanes,
@@ -100,7 +104,8 @@ impl Janitor {
             turned: (0, period_start),
             other,
             sockets,
-            ticks_until_sockets,
+            sockets_to_go,
+            is_a_lane_in_use,
             files: MappedFiles::default(),
             quiet_ticks,
         }
@@ -168,11 +173,12 @@ impl Janitor {
 
     /// What our sockets hold, or held when they were last looked at.
     fn measure_sockets(&mut self) -> usize {
-        if self.ticks_until_sockets > 0 {
-            self.ticks_until_sockets -= 1;
+        let share = if self.is_a_lane_in_use { SOCKETS_PER_TICK } else { SOCKETS_PER_IDLE_TICK };
+        self.sockets_to_go = self.sockets_to_go.saturating_sub(share);
+        if self.sockets_to_go > 0 {
             return self.budget.usage().socket_bytes;
         }
-        self.ticks_until_sockets = farside_shelter::all().count() / SOCKETS_PER_TICK;
+        self.sockets_to_go = farside_shelter::all().count();
         farside_shelter::all().map(sys::socket_bytes).sum()
     }
 
@@ -187,12 +193,15 @@ impl Janitor {
     }
 
     fn tend_lanes(&mut self) {
+        self.is_a_lane_in_use = false;
         for (index, lane) in self.lanes.iter().enumerate() {
             if index == self.quiet_ticks.len() {
                 self.quiet_ticks.push(0);
             }
             let quiet_ticks = &mut self.quiet_ticks[index];
-            *quiet_ticks = if lane.take_was_polled() || !lane.is_busy() { 0 } else { *quiet_ticks + 1 };
+            let (was_polled, is_busy) = (lane.take_was_polled(), lane.is_busy());
+            self.is_a_lane_in_use |= was_polled || is_busy;
+            *quiet_ticks = if was_polled || !is_busy { 0 } else { *quiet_ticks + 1 };
             if *quiet_ticks >= if lane.is_writing() { 1 } else { READ_TICKS } {
                 lane.tend();
                 lane.take_was_polled();

@@ -45,6 +45,9 @@ use sizing::{Limits, Sizing, Stage, Warnings};
 const STOP_SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
 /// The longest time between two looks at the jobs, the signals and the machine's memory.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// A sweep goes through every job, so beyond forty of them the sweeps are further apart, up to a limit.
+const SWEEP_INTERVAL_PER_JOB: Duration = Duration::from_millis(5);
+const LONGEST_SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Unless told otherwise, a lender leaves its machine one part in this many.
 const KEEP_FREE_DIVISOR: u64 = 32;
@@ -388,6 +391,7 @@ fn serve(
             tracing::info!(timeout = ?options.stop_timeout, "draining before it stops");
         }
         let states = watch.states(lender.jobs());
+        let interval = SWEEP_INTERVAL_PER_JOB.saturating_mul(states.len().try_into().unwrap_or(u32::MAX));
         // An agent may have been replaced. Reading every job's entry each time would cost a large cluster too much.
         let reread = fastrand::choice(states.keys());
         let agent = |job| {
@@ -471,6 +475,6 @@ fn serve(
                 lender.announce_overdue();
             }
         }
-        watch.wait(SWEEP_INTERVAL);
+        watch.wait(interval.clamp(SWEEP_INTERVAL, LONGEST_SWEEP_INTERVAL));
     }
 }

@@ -29,6 +29,9 @@ const MAX_SUSPECT_FACTOR: u32 = 8;
 const KNOCKS_PER_PATIENCE: u32 = 4;
 /// The session with a lender that answers knocks may be silent for this many times as long: for TCP's third repeat, after 1.4 s.
 const LIVING_FACTOR: u32 = 4;
+/// A heartbeat goes to about this many [bystanders](Lender::is_bystander) at most, in turns. Or a cluster's upkeep would be its jobs
+/// times its lenders.
+const BYSTANDERS_PER_BEAT: usize = 128;
 /// No lender is believed if it says that a request takes longer.
 const MAX_SLOWEST_REQUEST: Duration = Duration::from_secs(3600);
 
@@ -282,6 +285,11 @@ impl Lender {
         self.copies > 0
     }
 
+    /// Whether nothing of the job's depends on it, so that its answers only hint at its room.
+    fn is_bystander(&self) -> bool {
+        self.takes_copies() && !self.has_copies() && self.promised.values().all(|&bytes| bytes == 0)
+    }
+
     /// A firewall or a wrong route can feign this, so it only shortens waits.
     pub fn seems_dead(&self) -> bool {
         self.was_refused
@@ -346,6 +354,7 @@ pub(super) struct Peers {
     pub detours: Detours,
     pub now: Duration,
     beat_at: Duration,
+    beats: usize,
 }
 
 impl std::ops::Index<Peer> for Peers {
@@ -388,6 +397,7 @@ impl Peers {
             detours: Detours::default(),
             now,
             beat_at,
+            beats: 0,
         }
     }
 
@@ -427,7 +437,7 @@ impl Peers {
         self.lenders.iter().any(|lender| (is_due(lender) && lender.is_up()) || lender.pulls_in > 0)
     }
 
-    /// When all lenders were last sent a heartbeat.
+    /// When the last heartbeat was sent.
     pub fn last_beat(&self) -> Duration {
         self.beat_at.saturating_sub(HEARTBEAT_PERIOD)
     }
@@ -806,11 +816,7 @@ impl Peers {
     /// Sends heartbeats and opens sessions that are due, and returns the lenders that have run out of time.
     pub fn watch(&mut self) -> Vec<Peer> {
         let now = self.now;
-        let is_beat = now >= self.beat_at;
-        if is_beat {
-            self.beat_at = now + HEARTBEAT_PERIOD;
-            self.slowest_answer -= self.slowest_answer / 8;
-        }
+        let beat = (now >= self.beat_at).then(|| self.begin_beat());
         let patience = (self.slowest_answer * PATIENCE_FACTOR).min(MAX_PATIENCE).max(self.least_patience);
         if std::mem::replace(&mut self.patience, patience) != patience {
             self.view.change(|tables| tables.patience = patience);
@@ -837,6 +843,8 @@ impl Peers {
                     self[peer].knocked_at = now;
                 }
             } else if lender.has_session {
+                let is_its_turn = |turns| !lender.is_bystander() || (peer.index() + self.beats).is_multiple_of(turns);
+                let is_beat = beat.is_some_and(is_its_turn);
                 if is_beat || (lender.pulls_in + lender.pulls_out > 0 && quiet >= QUICK_HEARTBEAT_PERIOD) {
                     self.send(peer, Command::Ping);
                 }
@@ -845,6 +853,13 @@ impl Peers {
             }
         }
         silent
+    }
+
+    /// Returns how many heartbeats it takes to ask every bystander.
+    fn begin_beat(&mut self) -> usize {
+        (self.beat_at, self.beats) = (self.now + HEARTBEAT_PERIOD, self.beats + 1);
+        self.slowest_answer -= self.slowest_answer / 8;
+        self.lenders.iter().filter(|lender| lender.is_bystander()).count().div_ceil(BYSTANDERS_PER_BEAT).max(1)
     }
 
     /// Opens a session, which begins with the frees that may have been lost.
@@ -925,6 +940,29 @@ mod tests {
         assert_eq!(end_of_a_silent_session(Duration::ZERO), (LEAST_PATIENCE, false));
         assert_eq!(end_of_a_silent_session(LEAST_PATIENCE * 9 / 8), (2 * LEAST_PATIENCE, false));
         assert_eq!(end_of_a_silent_session(Duration::from_hours(1)), (LEAST_PATIENCE * LIVING_FACTOR, true));
+    }
+
+    /// The pings that each lender gets in eight heartbeats, if only the first has a copy, and only the second a promise.
+    fn pings_among(lenders: usize) -> Vec<usize> {
+        let (mut peers, mut pings) = (Peers::with_lenders(&vec![1; lenders]), vec![0; lenders]);
+        peers[Peer(0)].copies = 1;
+        peers[Peer(1)].promised.insert(Peer(0), SLAB_UNIT_BYTES);
+        for _ in 0..8 {
+            peers.lenders.iter_mut().for_each(|lender| lender.awaited.clear());
+            peers.actions.clear();
+            peers.now += HEARTBEAT_PERIOD;
+            assert!(peers.watch().is_empty());
+            while let Some(Action::Send(peer, Command::Ping)) = peers.poll_action() {
+                pings[peer.index()] += 1;
+            }
+        }
+        pings
+    }
+
+    #[test]
+    fn only_in_a_large_cluster_are_lenders_with_nothing_of_the_job_asked_in_turns() {
+        assert_eq!(pings_among(120), [8; 120]);
+        assert_eq!(pings_among(1000), [[8; 2].as_slice(), &[1; 998]].concat());
     }
 
     #[test]
