@@ -16,14 +16,16 @@ Only the last two were built.
 | Trust `SA_RESETHAND` | `sysv_signal` sets it for any handler, and one that runs once may still save the heap |
 | Trust a handler that never returns | It may save a checkpoint, which would lack the last stores |
 | Have the pass judge handlers | It does not see libraries, nor an untuned program that loads a tuned one |
-| **Know a library's reporter by one of its symbols** | Python, Open MPI, UCX, gfortran and glog. Each prints a backtrace and raises the signal again. Rust's was known already |
-| **Read any other's machine code** | [It must show](../crates/runtime/src/signalling/reporters.rs) that it cannot come by a pointer to the heap |
+| **Know a library's reporter** | Chosen, by [the library's name](../crates/runtime/src/signalling/reporters.rs): Python's `faulthandler`, gfortran, Open MPI and UCX. Each prints a backtrace and raises the signal again. Rust's was known already |
+| Read any other's machine code | Built in 5c4b2f07, and taken back: [it answered wrongly](bugs/reporter-hands-on-to-a-handler-that-saves-old-values.md) |
 
-The reading follows every branch and local call. Its first version refused every handler of a tuned program, whose functions begin by reading the thread's variables; it now goes straight to their plain copies. It gives up at an indirect jump, at a function of another library that is not on a short list, at a store that is neither to the stack nor to a variable of at most four bytes,
-at a load of eight bytes from a variable, and where the code both takes a variable's address and loads through a register. Giving up costs only what every handler used to cost.
+The reading followed every branch and local call, and gave up at whatever could yield a pointer to the heap. We took a handler that only prints and calls `abort` or `raise` for harmless, and knew that it could hand on to other code.
+That was a wrong answer traded for speed, and no list of calls mends it: `write` alone can wake a thread.
+
+The libraries were first known by a symbol each. But a library that has libgfortran linked into it defines that symbol too, and may have handlers of its own. glog left the list, as its handler calls a writer of the program's.
 
 ## What it gives up
 
-- A known library's backtrace may see values from before the loop's last stores. So may a handler that follows a pointer from the interrupted registers, one for `SIGABRT` that a reporter raises, or another thread that it wakes.
-- A reporter that calls `exit` still takes the buffers away, since that runs destructors. So do Breakpad, Abseil's and a statically linked glog.
-- Only Python's was tried. The other four symbols are from memory of those libraries, and a wrong one costs only the gain.
+- A known library's backtrace may show values from before the loop's last stores.
+- A program's own reporter still takes the buffers away. So do glog's, Breakpad's and Abseil's.
+- Python's and gfortran's are tested. Open MPI's and UCX's have not been run.

@@ -2,7 +2,7 @@
 // The second argument is the loop's pattern. A loop runs until it is stopped, so no signal can come too late.
 
 #include <dlfcn.h>
-#include <execinfo.h>
+#include <dlfcn.h>
 #include <malloc.h>
 #include <pthread.h>
 #include <setjmp.h>
@@ -32,8 +32,6 @@ using InfoHandler = void (*)(int, siginfo_t *, void *);
 
 constexpr size_t FAULTY_BYTE = 4096, SMALL_STACK = 512;
 
-constexpr rlimit NO_CORE = {};
-
 static Loop *loop;
 static sigjmp_buf target;
 static ucontext_t home;
@@ -60,23 +58,6 @@ static void interrupt(Handler handler) { signal(SIGUSR1, handler), signal_soon()
 
 static void stop() { loop->limit = 0; }
 static void jump_out(int) { siglongjmp(target, 1); }
-
-// Two crash reporters of the usual kinds.
-static void report_and_exit(int number) {
-    void *frames[32];
-    fprintf(stderr, "signal %d\n", number);
-    backtrace_symbols_fd(frames, backtrace(frames, 32), 2);
-    write(1, "reported\n", 9);
-    _exit(0);
-}
-
-static void report_and_raise(int number, siginfo_t *info, void *) {
-    dprintf(2, "%s at %p\n", strsignal(number), info->si_addr);
-    write(1, "reported\n", 9);
-    signal(number, SIG_DFL), raise(number);
-}
-
-static void crash_soon() { std::thread([] { wait_for_progress(), input[FAULTY_BYTE] = 0; }).detach(); }
 
 [[noreturn]] static void finish() {
     loop->check();
@@ -398,6 +379,10 @@ static const std::map<std::string, void (*)()> WAYS = {
 
     {"sigbus-jumps", [] { REQUIRE(ftruncate(input_file, FAULTY_BYTE) == 0), jump_from_fault(SIGBUS); }},
     {"sigsegv-jumps", [] { protect_input(PROT_NONE), jump_from_fault(SIGSEGV); }},
+    {"sigfpe-hands-on", [] {
+         input[FAULTY_BYTE] = 0;
+         signal(SIGFPE, [](int) { abort(); }), signal(SIGABRT, [](int) { finish(); }), loop->run();
+     }},
     {"sigfpe-jumps", [] { input[FAULTY_BYTE] = 0, jump_from_fault(SIGFPE); }},
     {"sigsegv-returns", [] {
          protect_input(PROT_NONE), signal(SIGSEGV, [](int) { protect_input(PROT_READ), stop(); }), loop->run();
@@ -426,9 +411,6 @@ static const std::map<std::string, void (*)()> WAYS = {
              wait_for_progress(), kill(getpid(), SIGRTMIN), wait_until([sent] { return handled == sent; });
          dprintf(1, "all signals came\n"), _exit(0);
      }},
-    {"reporter-idles", [] { signal(SIGSEGV, report_and_exit), handle(SIGBUS, report_and_raise), run_briefly(); }},
-    {"reporter-exits", [] { signal(SIGFPE, report_and_exit), crash_soon(), loop->run(); }},
-    {"reporter-raises", [] { setrlimit(RLIMIT_CORE, &NO_CORE), handle(SIGFPE, report_and_raise), crash_soon(), loop->run(); }},
     {"sigsegv-redirects", [] { protect_input(PROT_NONE), handle(SIGSEGV, redirect_to_finish), loop->run(); }},
 
     {"stack-least-thread", [] { join(start(run_briefly, PTHREAD_STACK_MIN)); }},

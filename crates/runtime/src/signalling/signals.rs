@@ -259,7 +259,12 @@ fn is_left_to_rust(signal: c_int) -> bool {
 
 /// Calls `set` with what the kernel is to have in place of `handler`. It returns what the kernel had, and this returns
 /// what the program thinks it had.
-fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> sighandler_t) -> sighandler_t {
+fn swap(
+    signal: c_int,
+    handler: sighandler_t,
+    flags: c_int,
+    set: impl FnOnce(sighandler_t) -> sighandler_t,
+) -> sighandler_t {
     let ours = stand_in as Handler as usize;
     let Some(slot) = usize::try_from(signal).ok().and_then(|signal| HANDLERS.get(signal)) else { return set(handler) };
     let is_handler = (FIRST_HANDLER..libc::SIG_ERR).contains(&handler) && handler != ours && signal != SIGSETXID;
@@ -277,7 +282,7 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
         if FAULTS.contains(&signal) && !is_left_to_rust(signal) {
             Thread::current().inside(|| {
                 // A forked child has no buffers, and may have inherited the dynamic linker's lock.
-                if dormancy::has_been_forked() || !reporters::is_reporter(handler) {
+                if dormancy::has_been_forked() || !reporters::is_reporter(handler, flags) {
                     farside_sections::stop_buffering();
                 }
             });
@@ -299,9 +304,10 @@ fn swap(signal: c_int, handler: sighandler_t, set: impl FnOnce(sighandler_t) -> 
 fn swap_around_glibc(
     signal: c_int,
     handler: sighandler_t,
+    flags: c_int,
     set: impl FnOnce(sighandler_t) -> sighandler_t,
 ) -> sighandler_t {
-    if GLIBC_RESTORER.load(SeqCst) == 0 { swap(signal, handler, set) } else { set(handler) }
+    if GLIBC_RESTORER.load(SeqCst) == 0 { swap(signal, handler, flags, set) } else { set(handler) }
 }
 
 /// Has every copy of glibc set its actions through us, and gives a stand-in to each handler that was set before the job started.
@@ -360,7 +366,8 @@ unsafe extern "C" fn sigaction(signal: c_int, new: *const libc::sigaction, old: 
     // SAFETY: the caller's pointers are null or valid, and zeros are an action.
     unsafe {
         let (mut new, mut found, mut result) = (new.as_ref().copied(), zeroed::<libc::sigaction>(), 0);
-        let handler = swap_around_glibc(signal, new.map_or(libc::SIG_DFL, |new| new.sa_sigaction), |handler| {
+        let (handler, flags) = new.map_or((libc::SIG_DFL, 0), |new| (new.sa_sigaction, new.sa_flags));
+        let handler = swap_around_glibc(signal, handler, flags, |handler| {
             new.iter_mut().for_each(|new| new.sa_sigaction = handler);
             result = real_sigaction(signal, new.as_ref().map_or(ptr::null(), ptr::from_ref), &raw mut found);
             found.sa_sigaction
@@ -381,7 +388,7 @@ macro_rules! handler_setters {
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(signal: c_int, handler: sighandler_t) -> sighandler_t {
             // SAFETY: that is its signature.
-            swap_around_glibc(signal, handler, |handler| unsafe {
+            swap_around_glibc(signal, handler, 0, |handler| unsafe {
                 next!($symbol as unsafe extern "C" fn(c_int, sighandler_t) -> sighandler_t)(signal, handler)
             })
         }
@@ -394,7 +401,8 @@ handler_setters!(sysv_signal c"sysv_signal", __sysv_signal c"__sysv_signal");
 /// Sets an action in the kernel's own form, with the stand-in for its handler. Returns the action that there was.
 fn replace_action(signal: c_int, mut new: Option<Action>) -> Result<Action, c_int> {
     let (mut old, mut is_set) = (Action::default(), false);
-    let handler = swap(signal, new.map_or(libc::SIG_DFL, |new| new.handler), |handler| {
+    let (handler, flags) = new.map_or((libc::SIG_DFL, 0), |new| (new.handler, new.flags));
+    let handler = swap(signal, handler, flags, |handler| {
         // A handler needs a restorer, which `SIG_DFL` may have come without.
         let can_take = |new: &&mut Action| new.handler != libc::SIG_DFL || new.restorer != 0;
         new.iter_mut().filter(can_take).for_each(|new| new.handler = handler);

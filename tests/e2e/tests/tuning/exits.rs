@@ -125,14 +125,8 @@ fn the_handler_of_a_fault_sees_the_stores_of_its_loop() {
 }
 
 #[test]
-fn a_crash_reporter_leaves_the_loops_their_buffers_and_still_reports() {
-    let exits = Exits::new();
-    exits.work(&["reporter-idles", "reporter-exits"], true);
-    for pattern in ["0", "1", "2"] {
-        let outcome =
-            exits.cluster.run(&["--local-memory=48MiB"], &exits.tuned).args(["reporter-raises", pattern]).finish();
-        assert_eq!((outcome.status, &*outcome.stdout), (128 + libc::SIGFPE, "reported\n"), "{outcome:#?}");
-    }
+fn code_to_which_a_faults_handler_hands_on_sees_the_stores_of_its_loop() {
+    Exits::new().work(&["sigfpe-hands-on"], false);
 }
 
 #[test]
@@ -178,26 +172,19 @@ fn the_runtime_imports_no_cancellation_point() {
 }
 
 #[test]
-fn only_a_handler_that_may_reach_the_heap_or_leave_takes_the_buffers_away() {
-    let (cluster, folder) = (Cluster::start(3, "64MiB"), scratch());
-    let (source, program) =
-        (farside_e2e::root().join("tests/programs/exits/handlers.c"), folder.path().join("handlers"));
-    let others = "reads reads_a_table saves jumps redirects calls_back runs_destructors reads_in_a_callee";
-    for flags in ["-O0", "-O2 -fno-plt -fstack-protector-all", "-O2 -fno-pie -no-pie", "-O0 -fno-pie -no-pie"] {
-        command("clang-22").args(["-w", "-rdynamic", "-o"]).args([&program, &source]).args(flags.split(' ')).success();
-        for (handlers, expected) in [("exits aborts traces", "buffers\n"), (others, "none\n")] {
-            for handler in handlers.split(' ') {
-                let found = cluster.run(&["--local-memory=48MiB"], &program).arg(handler).success();
-                assert_eq!(found, expected, "{handler}, with {flags}");
-            }
-        }
-    }
-}
-
-#[test]
-fn pythons_faulthandler_leaves_the_buffers() {
-    let script = "import ctypes, faulthandler; faulthandler.enable()
-print(ctypes.CDLL(None).farside_may_reorder(ctypes.c_size_t(4 << 44)))";
+fn only_a_librarys_crash_reporter_leaves_the_buffers() {
     let cluster = Cluster::start(3, "64MiB");
-    assert_eq!(cluster.run(&["--local-memory=64MiB"], "python3").args(["-c", script]).success(), "1\n");
+    for (setting, has_buffers) in [
+        ("faulthandler.enable()", "1\n"),
+        ("ctypes.CDLL('libgfortran.so.5')._gfortran_set_options(7, (ctypes.c_int * 7)(0, 0, 0, 1, 1, 0, 0))", "1\n"),
+        ("signal.signal(signal.SIGFPE, print)", "0\n"),
+        ("libc.signal(signal.SIGFPE, libc.abort)", "0\n"),
+    ] {
+        let script = format!(
+            "import ctypes, faulthandler, signal; libc = ctypes.CDLL(None); {setting}
+print(libc.farside_may_reorder(ctypes.c_size_t(4 << 44)))"
+        );
+        let found = cluster.run(&["--local-memory=64MiB"], "python3").args(["-c", &script]).success();
+        assert_eq!(found, has_buffers, "{setting}");
+    }
 }

@@ -237,6 +237,7 @@ const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
 const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
+const DT_SONAME: usize = 14;
 const DT_JMPREL: usize = 23;
 const DT_VERSYM: usize = 0x6fff_fff0;
 const DT_RELACOUNT: usize = 0x6fff_fff9;
@@ -331,6 +332,13 @@ impl Library {
         self.segment_around(address).is_some()
     }
 
+    /// The name by which others link to it.
+    pub(crate) fn name(self) -> Option<&'static CStr> {
+        let place = self.strings + self.dynamic_entry(DT_SONAME)?;
+        // SAFETY: that entry is the offset of one of its strings.
+        Some(unsafe { CStr::from_ptr(ptr::with_exposed_provenance(place)) })
+    }
+
     /// Of its last segment.
     pub(crate) fn end(self) -> usize {
         let segments = self.headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
@@ -391,11 +399,6 @@ impl Library {
     ) -> impl Iterator<Item = (usize, &'static CStr, usize)> {
         let wanted = self.references().filter(move |&(.., address)| is_wanted(address));
         wanted.map(move |(place, symbol, address)| (place, self.name_of(symbol), address))
-    }
-
-    /// The name of the function or variable that the dynamic linker enters at `place` of its table of imports.
-    pub(crate) fn binding_at(self, place: usize) -> Option<&'static CStr> {
-        self.references().find(|&(at, ..)| at == place).map(|(_, symbol, _)| self.name_of(symbol))
     }
 
     /// Where each of those words for `name` lies, the version that it asks for, and what it holds.
