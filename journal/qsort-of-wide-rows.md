@@ -33,9 +33,14 @@ Four lenders under TLS, all on four cores of a machine with a load of 150 to 270
 |---|---|---|---|
 | 64 MiB of 40-byte rows; 1.4 s locally | 56 MiB | Stopped after 100 s, at 274,633 faults and 2.8 GB | 55 and 49 s; 15,657 faults, 4.9 GB |
 | `watched.c`: 128 MiB of 1,023-byte rows, and two small arrays | 48 MiB | Stopped after 138 s, at 146,448 faults and 3.3 GB | 24 and 8 s; 4,284 faults, 1.8 GB |
-| The four tests, side by side | 48 MiB | Each over 600 s, at 902e5cdf | 35, 130, 143 and 170 s |
+| The four tests, side by side | 48 MiB | Each over 600 s, at 902e5cdf | 35, 130, 143 and 170 s; beside a build, 93, 146, 168 and 207 s |
+| Twelve threads, 192 MiB of 512-byte rows; a load of about 50 | 48 MiB | Stopped after 60 s, at 925,401 faults | 19 s; 180,108 faults |
+| A comparator that writes, 36 MiB of such rows; likewise | 48 MiB | 20 s; 99,036 faults | 3.7 s; 25,720 faults |
 
 A profile of the first shows no single cost: `UFFDIO_COPY` has 11% of the job's time, unmapping 13%, the comparator 13%, and the rest is mostly TLS and sockets.
+
+The outside check's `sorts-and-appends` ran twice on the seed that had failed, with every answer right. Beside a build and those four tests on the same cores, one `qsort` took 121 s, which breaks its limit of 120.
+With the four cores to itself it held, and its longest `qsort` took 22 s.
 
 ## What it costs a sort that fits
 
@@ -58,7 +63,7 @@ one that forks a child that finishes the sort, a timer whose handler reads the r
 ## What is left
 
 - It is still tens of times slower than a local sort, for the reason that the roofline gives. The manual says so, and says what to sort instead.
-- Twelve threads in 48 MiB took 215,980 faults for 393,000 rows. Probably their pages leave before they are used.
+- Twelve threads in 48 MiB still take about 200,000 faults for 393,000 rows. Probably their pages leave before they are used.
 - A comparator that writes to its rows takes a fault for each page, as they are mapped for reading. Keys that lie outside the rows are not fetched.
 - The thread waits for each batch, and compares nothing meanwhile.
 - A second copy of the C library, as from `dlmopen`, sorts by itself.
