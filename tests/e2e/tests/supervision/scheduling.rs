@@ -546,8 +546,8 @@ fn the_batch_script_of_the_slurm_guide_frees_a_job_that_is_cancelled_or_crashes(
     }
 }
 
-#[test]
-fn a_reservation_for_which_lenders_are_missing_lets_others_pass_and_is_refused_once_they_have_left() {
+/// A cluster whose first lender is drained, a job that waits for that lender, and one that has passed that job.
+fn stand_aside_for_a_drained_lender() -> (Cluster, Ledger, Ledger) {
     let cluster = Cluster::start(4, "128MiB");
     let mut first = Ledger::start(&cluster, &["--reserve=128MiB"]);
     first.run(&["check"]);
@@ -557,7 +557,23 @@ fn a_reservation_for_which_lenders_are_missing_lets_others_pass_and_is_refused_o
     large.process.wait_for_output("later jobs may pass it");
     first.finish().success();
     small.run(&["check"]);
+    (cluster, large, small)
+}
+
+#[test]
+fn a_reservation_for_which_lenders_are_missing_lets_others_pass_and_is_refused_once_they_have_left() {
+    let (cluster, large, _small) = stand_aside_for_a_drained_lender();
     cluster.process(0).signal(Signal::TERM);
+    large.process.finish().failure(75, &["have just stopped"]);
+}
+
+#[test]
+fn a_waiting_reservation_is_refused_for_good_once_a_lender_that_it_needs_is_forgotten() {
+    let (cluster, large, _small) = stand_aside_for_a_drained_lender();
+    cluster.kill(0);
+    let directory = cluster.directory();
+    let dead = directory.roster().unwrap().into_iter().find(|record| record.member.address == cluster.address(0));
+    directory.forget_lender(&dead.unwrap().member).unwrap();
     large.process.finish().failure(78, &["even the empty cluster"]);
 }
 
