@@ -15,8 +15,9 @@ That run thrashes, and is stopped at its deadline of 80 s. With the file read in
 
 **Fix.** A file of which nothing is mapped as code is input, and grows. So does all the room that the data really had in the far run, which is measured. [See the runs](../forecasts-that-hold.md).
 A rehearsal that says that it cannot tell names no figure.
+Half of this job's far runs also go a few MiB over their budget, at b145d9d3 too, as its input is read faster than memory is given back. The rehearsal then failed, with no verdict. Now it says so, forecasts, and ends with status 3.
 
-**Test.** `a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes`, `a_rehearsal_that_cannot_tell_gives_no_forecast`, and the reproducer `tests/bugs/forecast-takes-a-mapped-input-for-code`. That passed once on the old code, on a busy machine; the first test does not depend on timing.
+**Test.** `a_run_that_a_mapped_file_takes_over_its_budget_still_gives_a_forecast`, `a_forecast_grows_with_a_mapped_input_an_untouched_mapping_and_writes`, `a_rehearsal_that_cannot_tell_gives_no_forecast`, and the reproducer `tests/bugs/forecast-takes-a-mapped-input-for-code`. That passed once on the old code, on a busy machine; the first test does not depend on timing.
 
 **Cost.** The rehearsal reads a process's `maps` whenever another MiB of its files is resident. No job pays anything.
 

@@ -74,6 +74,18 @@ else: [kept.find(b'y') for _ in range(4)]";
 }
 
 #[test]
+fn a_run_that_a_mapped_file_takes_over_its_budget_still_gives_a_forecast() {
+    let job = "import mmap, os, time
+kept = b'x' * (300 << 20)
+os.ftruncate(file := os.open('input', os.O_RDWR | os.O_CREAT), 200 << 20)
+mapped = mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ)
+time.sleep(3)";
+    let outcome = rehearse(&["--local-memory=160MiB", "--scale=2", "/usr/bin/python3", "-c", job]);
+    let is_said = ["It should end", "Mapped files took"].iter().all(|it| outcome.stdout.contains(it));
+    assert!(outcome.status == 3 && is_said, "{outcome:#?}");
+}
+
+#[test]
 fn a_pool_is_tried_only_in_budgets_that_hold_its_workers_and_gets_a_forecast() {
     let worker = "import time; kept = b'x' * (80 << 20); time.sleep(5)";
     let script = r#"for worker in 1 2 3 4; do /usr/bin/python3 -c "$0" & done; wait"#;

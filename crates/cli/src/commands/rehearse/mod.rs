@@ -24,7 +24,7 @@ use signal_hook::iterator::Signals;
 
 use super::run::stats_file;
 use cluster::{Lenders, PrivateCluster};
-use curve::{Point, TARGETS};
+use curve::{Needs, Point, TARGETS};
 use farside_cluster::values::{self, show_size};
 use forecast::RealJob;
 use summary::Summary;
@@ -46,7 +46,7 @@ Examples:
 
 The job runs up to seven times, and the lenders take three times the memory that it maps. The exit status is 0 only if
 every far run ends in time, succeeds, stays within its budget, and gives the local run's output. It is 3 if all did so
-but the last, which was stopped at the time limit or exceeded its budget; or if --scale can name no budget.";
+but the last, which was stopped at the time limit or exceeded its budget; if mapped files exceeded one; or if --scale can name no budget.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -113,7 +113,7 @@ pub fn run(options: &Options) -> Result<i32> {
         options.time_limit.unwrap_or(LEAST_TIME_LIMIT.max(Duration::from_secs_f64(MAX_SLOWDOWN * local.seconds)));
     let cluster = PrivateCluster::start(&options.lenders, &local)?;
     let (mut points, mut stats, mut reserved_bytes, mut difference) = (Vec::new(), Stats::default(), 0, None);
-    let mut overrun = None;
+    let (mut overrun, mut exceeded_by_inputs) = (None, None);
     for budget_bytes in options.local_memory.map_or_else(|| local.needs().budgets(), |bytes| vec![bytes]) {
         eprintln!("farside: running it with {} of local memory", show_size(budget_bytes));
         let (mut command, earlier_bytes) = (cluster.farside(), cluster.moved_bytes()?);
@@ -126,7 +126,9 @@ pub fn run(options: &Options) -> Result<i32> {
             }
             bail!("the job failed on far memory ({}). If an allocation was refused, raise --capacity", far.status);
         }
-        if let Err(error) = check_budget(&far, budget_bytes) {
+        if is_exceeded_by_inputs(&far, budget_bytes, local.needs()) {
+            exceeded_by_inputs.get_or_insert(budget_bytes);
+        } else if let Err(error) = check_budget(&far, budget_bytes) {
             if points.is_empty() {
                 return Err(error);
             }
@@ -170,6 +172,9 @@ pub fn run(options: &Options) -> Result<i32> {
         if let Some(forecast) = &forecast {
             print!("{forecast}");
         }
+        if let Some(budget) = exceeded_by_inputs.map(show_size) {
+            println!("\nMapped files took the job over its budget of {budget}. See docs/reference/limits/memory.md.");
+        }
         if let Some(stopped) = points.iter().find(|point| point.was_stopped) {
             let budget = show_size(stopped.budget_bytes);
             println!("\nIn {budget} the job did not end in time. In the larger budgets its outputs are the same.");
@@ -180,7 +185,11 @@ pub fn run(options: &Options) -> Result<i32> {
             return Ok(EXIT_TOO_SLOW);
         }
         println!("\nThe outputs are the same.");
-        return Ok(if forecast.is_some_and(|it| !it.has_figures()) { EXIT_TOO_SLOW } else { 0 });
+        return Ok(if exceeded_by_inputs.is_some() || forecast.is_some_and(|it| !it.has_figures()) {
+            EXIT_TOO_SLOW
+        } else {
+            0
+        });
     };
     println!("\nTHE OUTPUTS DIFFER, first at {difference}.");
     eprintln!("farside: running the job locally once more, to see whether it is repeatable");
@@ -204,6 +213,14 @@ fn end_runs_with_us() -> Result<()> {
         }
     });
     Ok(())
+}
+
+/// A mapped file can be read faster than its pages are given back. Such a run is over its budget, but still shows what the job needs.
+fn is_exceeded_by_inputs(far: &Take, budget_bytes: u64, needs: Needs) -> bool {
+    let peak_bytes = far.peak_bytes.max(far.sizes.total_bytes);
+    check_budget(far, budget_bytes).is_err()
+        && far.sizes.data_bytes <= budget_bytes
+        && peak_bytes <= budget_bytes + needs.input_bytes
 }
 
 fn check_budget(far: &Take, budget_bytes: u64) -> Result<()> {
