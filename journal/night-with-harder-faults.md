@@ -55,7 +55,7 @@ No machine waited for a disk. The typical wait was not measured, as `--stats` la
 
 | Fault | What followed | The first night |
 |---|---|---|
-| A lender is killed, at 86% full | **Repaired in 10 s;** three quarters of it in 5. Half of the jobs that had copies there took under 2 s. Longest stalls of 0.4 to 4.9 s, 0.7 at the median; 9 of 40 over 1 s | 17 s; up to 4.2 s |
+| A lender is killed, at 86% full | **Repaired in 10 s;** three quarters of it in 5. Half of the jobs that had copies there took under 2 s. Longest stalls of 0.4 to 4.9 s, 0.8 at the median; 11 of 40 over 1 s | 17 s; up to 4.2 s |
 | A rack is killed at 89% full, which leaves 95%. Later another is cut off for 30 s, a lender is paused, and one loses power. 16 threads | The rack's 41 GiB were repaired in 24 s; nine tenths in 8. **Longest stalls of 1.1 to 9.9 s,** 3.3 at the median | 19 s; 1 to 10.5 s, and 4.7 |
 | **A rack is killed at 91% full,** which leaves 96% | Its 44 GiB were repaired in 12 s. No allocation was refused | Not tried |
 | **Hot keys during that repair,** in ten further jobs | Longest stalls of 0.5 to 1.5 s. A step of 3 million probes took 2 to 8 s throughout | Not tried |
@@ -76,4 +76,4 @@ No machine waited for a disk. The typical wait was not measured, as `--stats` la
 - **Four of the 120 drains** stood still for 5 s, and said falsely that no other lender had room.
 - `survives` is null whenever any slab awaits its standby. That was so in a quarter of the looks while the jobs allocated, and in 58% during the restarts. It errs on the safe side.
 - Thirty reservations that were asked for at once started one after another, over 27 s.
-- In the partition of 30 s, 29 jobs gave their longest stall as 15 to 17 s. Perhaps one standstill is counted as two waits; that was not traced.
+- In the partition of 30 s, 28 jobs gave their longest stall as 15 to 17 s. Perhaps one standstill is counted as two waits; that was not traced.
