@@ -148,3 +148,20 @@ They had their full sizes and their defences on, but only 16 cores, beside other
 | The flood's `lines` | Met its marks. `quick-lines` was cut off after four minutes, before its last depth and its verdict |
 
 **Not run:** the planted bugs, numpy's `_core`, the tuned packages' own tests, the soak's slow tests, both parts of polars, the long open bugs that show only sometimes, the hot lender's two longer cases, the loads without their defences, and `mixed`.
+
+## The fleet's loads with TLS, at 9f495ad4
+
+Each ran once, at full size, on an idle machine of 32 cores. No answer was wrong.
+
+| Load | Result |
+|---|---|
+| The flood's `lines` and `quick-lines` | Met all their marks |
+| The flood's `records` | **Missed the demand wait:** 4.9 to 9.7 ms at four depths and 441 ms at depth 512, against twice 2.05. Throughput and the modest job met theirs |
+| The hot lender's `one-minute` | **Missed:** 1.13x and 1.12x, against 1.1x, with links 84% full, against 90%. The busiest lender served 1% |
+| `tests/networks/writers` | 55 MiB/s together with 4, 10 and 20 jobs. **A lender dropped one connection** with ten. The forty had not ended when the run was cut off at 400 s |
+
+What stands in the way, as far as these runs show:
+
+- **The hot lender loses its time in the first ten seconds,** at 19% and 65% of its speed, and then has 98 to 100%. The mark allows a loss of 5.5 s, and it is 6 to 7.
+  Forty jobs must each copy a slab off the same two links of 100 Mbit/s, after two looks have agreed that those are hot. Nothing was tried.
+- **Both loads are short of cores with TLS.** The hot lender's took 24 of the 32 on average, and `records` 18, in bursts. [The flood's mark needs cores to spare](fleet-on-one-machine.md#straight-through-the-store). That this is the cause was not shown.

@@ -350,3 +350,14 @@ With a library that also sees those calls it held, and so did 37 scenarios that 
 
 That was a side effect: to make several calls at once, the commit took the transport's `tcp::connect`, which jobs and relays already used. That function now calls the C library, so a preloaded `connect` sees all of a lender's calls, its relays' too, which it did not at b145d9d3.
 A job's calls stay unseen, as the runtime has a `connect` of its own that is no cancellation point. The test is `crates/transport/tests/interposed.rs`.
+
+## With TLS, at 9f495ad4
+
+Five scenarios ran at a time, on four cores. **No answer was wrong.** Seed 77413 had 19,054 answers, 425 faults and 1,094 syncs.
+
+| Seed | Held, of 92 | Failed |
+|---|---|---|
+| 77413 | 84 | The seven above, and `witnesses-fall-silent`: in a full cluster, [a parent's store ended the job](bugs/synced-snapshot-without-room-ends-the-job.md). `budget-falls-far` held when it ran alone |
+| 77413001 | 82 | `sorts-and-appends`, `helper-killed-for-good`, `frees-make-room-for-others` and the two of orphans. Five have no verdict |
+
+Those five were stopped, or not run, because the rig's proxy keeps two polling threads for each connection that it holds. In `racks-lost` it reached thousands. We infer that caretakers call each silent lender about 4.5 times a second.
