@@ -32,7 +32,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, Epoch, JobId, SlabId, Version};
+use farside_wire::{Class, Epoch, JobId, SlabId, Version, WRITERS};
 pub(crate) use held::HeldWrite;
 use lenders::Lenders;
 #[cfg(test)]
@@ -190,7 +190,9 @@ pub(crate) struct Dispatcher<P: Payload> {
     is_stirred: bool,
     pass: u64,
     serial: u64,
+    /// Its remainder by [`WRITERS`] is `writer`.
     tag: u32,
+    writer: usize,
     now: Duration,
     check_at: Duration,
     /// From which lender a late read was last taken to another copy, and when.
@@ -208,6 +210,7 @@ pub(crate) struct Dispatcher<P: Payload> {
 
 impl<P: Payload> Dispatcher<P> {
     pub fn new(view: Arc<View>, config: &Config, seed: u64) -> Self {
+        let number = view.writers.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         Self {
             view,
             generation: 0,
@@ -226,7 +229,8 @@ impl<P: Payload> Dispatcher<P> {
             is_stirred: false,
             pass: 0,
             serial: 0,
-            tag: 0,
+            tag: (number % WRITERS) as u32,
+            writer: number % WRITERS,
             now: Duration::ZERO,
             check_at: Duration::ZERO,
             last_hedge: None,
@@ -458,7 +462,7 @@ impl<P: Payload> Dispatcher<P> {
         else {
             return Try::Released;
         };
-        let (version, mut copies) = (version.get(), copies.clone());
+        let (mut version, mut copies) = (version.get(), copies.clone());
         let request = &mut self.pending[slot];
         let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
@@ -477,6 +481,7 @@ impl<P: Payload> Dispatcher<P> {
                 };
             }
             copies.extend(filling);
+            version = version.after_writes(self.writer, epoch, writes.on_links);
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
@@ -492,7 +497,7 @@ impl<P: Payload> Dispatcher<P> {
             let Some(peer) = self.lenders.choose_for(id, &copies, request.class, self.now) else { return Try::Stuck };
             links.push(LinkId::direct(request.class, peer));
         }
-        self.tag = self.tag.wrapping_add(1);
+        self.tag = self.tag.wrapping_add(WRITERS as u32);
         request.payload.stamp(id, epoch, version, self.tag);
         (request.epoch, request.links, request.has_failed) = (epoch, links.len(), false);
         for link in links {
@@ -547,7 +552,7 @@ impl<P: Payload> Dispatcher<P> {
             if request.parts.is_empty() { self.park(slot) } else { self.unbundle(slot) }
         } else if request.links == 0 {
             if request.payload.is_write() {
-                self.notices.extend(self.routes.count_completed_write(request.id, request.epoch));
+                self.notices.extend(self.routes.count_completed_write(request.id, self.writer, request.epoch));
             }
             self.complete(slot, Ok(()));
         }

@@ -22,13 +22,9 @@ fn snapshot_of(lender: &Lender) -> Ledger<Memory> {
     assert_eq!(ledger.stock(JOB).room.account, stock.room.account);
     for Held { slab, bytes, epoch, version, .. } in stock.copies {
         let Some(cells) = lender.cells(slab) else { continue };
-        let fence = |epoch| Command::Fence { slab, epoch, floor: Epoch(0), version: Version(0) };
-        let written_in = Epoch(u32::try_from(version.0 >> u32::BITS).unwrap());
+        let fence = |epoch| Command::Fence { slab, epoch, floor: Epoch(0), version: Version::default() };
         ledger.handle_command(JOB, 0, Command::Reserve { slab, bytes, replaces: None }, |_| Some(Memory::new(cells)));
-        ledger.handle_command(JOB, 0, fence(written_in), |_| None);
-        for _ in Version::start_of(written_in).0..version.0 {
-            ledger.admit_write(JOB, slab, written_in, Version(0)).unwrap();
-        }
+        ledger.admit_read(JOB, slab, Epoch(0), Version::default()).unwrap().version.raise_to(version);
         ledger.handle_command(JOB, 0, fence(epoch), |_| None);
     }
     ledger
