@@ -530,6 +530,10 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn leave_link(&mut self, slot: usize, is_done: bool) {
+        let Pending { id, epoch, links, ref payload, .. } = self.pending[slot];
+        let is_last_reply = is_done && links == 1 && payload.is_write();
+        let is_overtaken = is_last_reply && self.route(Slab::of(id)).is_some_and(|it| it.id == id && it.epoch > epoch);
+        let is_done = is_done && !is_overtaken;
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
