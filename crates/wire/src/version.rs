@@ -56,12 +56,23 @@ impl Version {
 
 /// A [`Version`] that several threads raise. It orders no other memory: a read that must see a write is made after its completion.
 #[derive(Debug, Default)]
-pub struct SharedVersion([AtomicU64; WRITERS]);
+pub struct SharedVersion([AtomicU64; WRITERS], AtomicU64);
 
 impl SharedVersion {
     /// The version now.
     pub fn get(&self) -> Version {
         Version(self.0.each_ref().map(|count| count.load(Ordering::Relaxed)))
+    }
+
+    /// The version by which copies are judged once and for all. A write that is in flight meanwhile must go again.
+    pub fn audit(&self) -> Version {
+        self.1.fetch_add(1, Ordering::AcqRel);
+        self.get()
+    }
+
+    /// How many audits there have been. A later one sees what this thread has counted.
+    pub fn audits(&self) -> u64 {
+        self.1.fetch_add(0, Ordering::AcqRel)
     }
 
     /// Makes it at least `version`.

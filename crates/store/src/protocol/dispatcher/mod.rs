@@ -87,6 +87,7 @@ struct Pending<P: Payload> {
     serial: u64,
     /// Of its latest try.
     epoch: Epoch,
+    audits: u64,
     links: usize,
     has_failed: bool,
     failures: u32,
@@ -278,6 +279,7 @@ impl<P: Payload> Dispatcher<P> {
             class,
             serial,
             epoch,
+            audits: 0,
             links,
             has_failed,
             failures,
@@ -462,7 +464,11 @@ impl<P: Payload> Dispatcher<P> {
         else {
             return Try::Released;
         };
-        let (mut version, mut copies) = (version.get(), copies.clone());
+        let shared = Arc::clone(version);
+        let (version, copies) = (&shared, copies.clone());
+        let audits = if self.pending[slot].payload.is_write() { version.audits() } else { 0 };
+        self.pending[slot].audits = audits;
+        let (mut version, mut copies) = (version.get(), copies);
         let request = &mut self.pending[slot];
         let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
@@ -530,9 +536,14 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn leave_link(&mut self, slot: usize, is_done: bool) {
-        let Pending { id, epoch, links, ref payload, .. } = self.pending[slot];
-        let is_last_reply = is_done && links == 1 && payload.is_write();
-        let is_overtaken = is_last_reply && self.route(Slab::of(id)).is_some_and(|it| it.id == id && it.epoch > epoch);
+        let Pending { id, epoch, audits, links, has_failed, ref payload, .. } = self.pending[slot];
+        let is_last_reply =
+            is_done && links == 1 && payload.is_write() && !has_failed && self.writes[&id].failed_in.is_none();
+        if is_last_reply {
+            self.notices.extend(self.routes.count_completed_write(id, self.writer, epoch));
+        }
+        let is_overtaken =
+            is_last_reply && self.route(Slab::of(id)).is_some_and(|it| it.id == id && it.version.audits() != audits);
         let is_done = is_done && !is_overtaken;
         let request = &mut self.pending[slot];
         request.links -= 1;
@@ -555,9 +566,6 @@ impl<P: Payload> Dispatcher<P> {
             request.next_try_at = self.now + Duration::from_millis(backoff_log_ms.map_or(0, |log| 1 << log));
             if request.parts.is_empty() { self.park(slot) } else { self.unbundle(slot) }
         } else if request.links == 0 {
-            if request.payload.is_write() {
-                self.notices.extend(self.routes.count_completed_write(request.id, self.writer, request.epoch));
-            }
             self.complete(slot, Ok(()));
         }
     }
