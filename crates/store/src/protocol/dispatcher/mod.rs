@@ -212,6 +212,7 @@ pub(crate) struct Dispatcher<P: Payload> {
 impl<P: Payload> Dispatcher<P> {
     pub fn new(view: Arc<View>, config: &Config, seed: u64) -> Self {
         let number = view.writers.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        let number = if super::tries("one-count") { 0 } else { number };
         Self {
             view,
             generation: 0,
@@ -487,7 +488,9 @@ impl<P: Payload> Dispatcher<P> {
                 };
             }
             copies.extend(filling);
-            version = version.after_writes(self.writer, epoch, writes.on_links);
+            if !super::tries("one-count") {
+                version = version.after_writes(self.writer, epoch, writes.on_links);
+            }
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
@@ -544,7 +547,7 @@ impl<P: Payload> Dispatcher<P> {
         }
         let is_overtaken =
             is_last_reply && self.route(Slab::of(id)).is_some_and(|it| it.id == id && it.version.audits() != audits);
-        let is_done = is_done && !is_overtaken;
+        let is_done = is_done && !(is_overtaken && !super::tries("no-resend"));
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;

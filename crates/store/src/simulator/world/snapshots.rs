@@ -88,12 +88,27 @@ impl World {
         let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
         let Some(index) = self.network.rng.choice(holders) else { return self.network.tally };
         let snapshot = snapshot_of(&self.lenders[index]);
+        let taken_at = self.network.now;
         let completed = Vec::from_iter(self.models.iter().map(|model| model.completed));
         let time = Duration::from_millis(self.network.rng.choice([30, 300, 1000]).unwrap());
         self.work_for(time);
         if is_instant {
+            if crate::protocol::tries("used-break") {
+                let machine = self.lenders[index].machine;
+                let used = self.network.connections.iter().filter(|(_, it)| {
+                    it.answered_at > taken_at && (it.machine == machine || it.relay_machine == Some(machine))
+                });
+                for id in Vec::from_iter(used.map(|(&id, _)| id)) {
+                    self.network.cut(id, Loss::Broken);
+                    self.lenders[index].forget(id, &mut self.network);
+                }
+            }
             self.resume(index, snapshot);
             self.work_for(time);
+            if !crate::protocol::tries("hasty") {
+                let until = self.network.now + Duration::from_secs(2);
+                self.wait_until("the job to have a new session", |world| world.network.now >= until);
+            }
             return self.recover();
         }
         self.wait_until("the job to have had its replies", |world| world.submitted.is_empty());
