@@ -93,6 +93,11 @@ impl World {
         let time = Duration::from_millis(self.network.rng.choice([30, 300, 1000]).unwrap());
         self.work_for(time);
         if is_instant {
+            if crate::protocol::tries("stopped") {
+                let until = self.network.now + Duration::from_secs(8);
+                self.suspend(until);
+                self.wait_until("the machine", |world| world.network.now + Duration::from_secs(1) >= until);
+            }
             if crate::protocol::tries("used-break") {
                 let machine = self.lenders[index].machine;
                 let used = self.network.connections.iter().filter(|(_, it)| {
@@ -104,6 +109,7 @@ impl World {
                 }
             }
             self.resume(index, snapshot);
+            self.wait_until("the job", |world| world.network.now >= world.control.thread.away_until);
             self.work_for(time);
             if !crate::protocol::tries("hasty") {
                 let until = self.network.now + Duration::from_secs(2);
