@@ -100,10 +100,7 @@ impl Held {
     /// Writes of earlier epochs do not count: the fence or the pull that brought a copy into this one has seen to those.
     pub fn lags_behind(&self, other: &Self) -> bool {
         let are_complete = self.condition.is_complete() && other.condition.is_complete();
-        are_complete && self.epoch == other.epoch && {
-            let [own, other] = [self, other].map(|it| it.version.with(Version::start_of(self.epoch)));
-            own.lacks(other) && !other.lacks(own)
-        }
+        are_complete && self.epoch == other.epoch && self.version.max(Version::start_of(self.epoch)) < other.version
     }
 }
 

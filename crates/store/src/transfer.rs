@@ -260,7 +260,7 @@ impl Payload for Transfer {
         if parts.len() > 1 {
             let listed = |part: &Part<Elements>| data::Part {
                 slab: part.id.0.into(),
-                version: part.version.0.map(Into::into),
+                version: part.version.0.into(),
                 epoch: part.epoch.0.into(),
                 count: part.gather.count.into(),
             };

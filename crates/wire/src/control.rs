@@ -546,12 +546,7 @@ mod tests {
 
     #[test]
     fn only_a_whole_and_undamaged_message_decodes() {
-        let command = Command::Fence {
-            slab: SlabId(u64::MAX),
-            epoch: Epoch(9),
-            floor: Epoch(8),
-            version: Version([7, 0, 0, 0, 0, 0, 0, 0]),
-        };
+        let command = Command::Fence { slab: SlabId(u64::MAX), epoch: Epoch(9), floor: Epoch(8), version: Version(7) };
         let frame = encode(&command);
         assert_eq!(decode(&frame, MAX_MESSAGE_BYTES), Ok(Some((command, frame.len()))));
         for index in 0..frame.len() {

@@ -54,7 +54,7 @@ pub struct Part {
     /// As in a [`Request`].
     pub slab: U64,
     /// Likewise.
-    pub version: [U64; crate::WRITERS],
+    pub version: U64,
     /// Likewise.
     pub epoch: U32,
     /// How many of the offsets are in this slab. They follow those of the part before.
@@ -195,7 +195,7 @@ pub struct Request {
 #[repr(C)]
 pub struct Header {
     slab: u64,
-    version: [u64; crate::WRITERS],
+    version: u64,
     epoch: u32,
     tag: u32,
     offset: u32,
@@ -319,7 +319,7 @@ impl<'a> Body<'a> {
         let parts = self.parts.iter().scan(0, move |end, part| {
             let start = std::mem::replace(end, *end + part.count.get() as usize);
             let own = start.max(items.start)..items.end.min(*end);
-            Some((SlabId(part.slab.get()), Epoch(part.epoch.get()), Version(part.version.map(U64::get)), own))
+            Some((SlabId(part.slab.get()), Epoch(part.epoch.get()), Version(part.version.get()), own))
         });
         parts.filter(|(.., items)| !items.is_empty()).chain(only)
     }
@@ -421,14 +421,7 @@ mod tests {
     use super::*;
 
     fn request(shape: Shape) -> Request {
-        Request {
-            slab: SlabId(5),
-            epoch: Epoch(2),
-            version: Version([3, 0, 0, 0, 0, 0, 0, 0]),
-            tag: 77,
-            class: Class::Prefetch,
-            shape,
-        }
+        Request { slab: SlabId(5), epoch: Epoch(2), version: Version(3), tag: 77, class: Class::Prefetch, shape }
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub use partners::partners;
 pub use risks::Risks;
 pub use secret::{Secret, random_bytes};
 pub use text::{decode_text, sets_direction, visible_text};
-pub use version::{SharedVersion, Version, WRITERS};
+pub use version::{SharedVersion, Version};
 pub use whereabouts::{Holder, StoredLine, Whereabouts};
 
 /// A slab's size is a multiple of this.

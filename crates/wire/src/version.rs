@@ -10,81 +10,49 @@ use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
 
-/// Writers are counted apart. One writer's writes are in order, so its count says which a copy has. Channels beyond these share a count.
-pub const WRITERS: usize = 8;
-
-/// For each writer, the epoch of its latest write in the high half, and the number of its writes in that epoch in the low half.
+/// The epoch of a slab's latest write in the high half, and the number of writes in that epoch in the low half.
 ///
 /// A write that fails may have been admitted by a copy, and is sent again in a later epoch. So the count begins anew in each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version(pub [u64; WRITERS]);
-
-fn after_write(count: u64, epoch: Epoch) -> u64 {
-    let start = u64::from(epoch.0) << u32::BITS;
-    if count >= start | u64::from(u32::MAX) { count } else { count.max(start) + 1 }
-}
+pub struct Version(pub u64);
 
 impl Version {
     /// Later than every write of an earlier epoch, and earlier than any of this one.
     pub fn start_of(epoch: Epoch) -> Self {
-        Self([u64::from(epoch.0) << u32::BITS; WRITERS])
+        Self(u64::from(epoch.0) << u32::BITS)
     }
 
-    /// Whether half of an epoch's count is used up, so that the slab should move on to the next.
-    pub fn needs_new_epoch(self, writer: usize) -> bool {
-        self.0[writer] & (1 << (u32::BITS - 1)) != 0
+    /// Whether half of its epoch's count is used up, so that the slab should move on to the next.
+    pub fn needs_new_epoch(self) -> bool {
+        self.0 & (1 << (u32::BITS - 1)) != 0
     }
 
-    /// Whether `other` has a write that this has not.
-    pub fn lacks(self, other: Self) -> bool {
-        self.0.iter().zip(other.0).any(|(&own, other)| own < other)
-    }
-
-    /// The writes of both.
-    pub fn with(self, other: Self) -> Self {
-        Self(std::array::from_fn(|writer| self.0[writer].max(other.0[writer])))
-    }
-
-    /// With so many more writes of one writer.
-    pub fn after_writes(mut self, writer: usize, epoch: Epoch, writes: usize) -> Self {
-        if writes > 0 {
-            self.0[writer] = after_write(self.0[writer], epoch) + writes as u64 - 1;
-        }
-        self
+    /// A write of an earlier epoch than the latest changes nothing. Nor does one for which the count has no room.
+    fn after_write(self, epoch: Epoch) -> Self {
+        let start = Self::start_of(epoch);
+        let last = Self(start.0 | u64::from(u32::MAX));
+        if self >= last { self } else { Self(self.max(start).0 + 1) }
     }
 }
 
 /// A [`Version`] that several threads raise. It orders no other memory: a read that must see a write is made after its completion.
 #[derive(Debug, Default)]
-pub struct SharedVersion([AtomicU64; WRITERS], AtomicU64);
+pub struct SharedVersion(AtomicU64);
 
 impl SharedVersion {
     /// The version now.
     pub fn get(&self) -> Version {
-        Version(self.0.each_ref().map(|count| count.load(Ordering::Relaxed)))
-    }
-
-    /// The version by which copies are judged once and for all. A write that is in flight meanwhile must go again.
-    pub fn audit(&self) -> Version {
-        self.1.fetch_add(1, Ordering::AcqRel);
-        self.get()
-    }
-
-    /// How many audits there have been. A later one sees what this thread has counted.
-    pub fn audits(&self) -> u64 {
-        self.1.fetch_add(0, Ordering::AcqRel)
+        Version(self.0.load(Ordering::Relaxed))
     }
 
     /// Makes it at least `version`.
     pub fn raise_to(&self, version: Version) {
-        for (own, count) in self.0.iter().zip(version.0) {
-            own.fetch_max(count, Ordering::Relaxed);
-        }
+        self.0.fetch_max(version.0, Ordering::Relaxed);
     }
 
-    /// Counts a write of `epoch`.
-    pub fn count_write(&self, writer: usize, epoch: Epoch) {
-        self.0[writer].update(Ordering::Relaxed, Ordering::Relaxed, |old| after_write(old, epoch));
+    /// Counts a write of `epoch`, and returns the version before it.
+    pub fn count_write(&self, epoch: Epoch) -> Version {
+        Version(self.0.update(Ordering::Relaxed, Ordering::Relaxed, |old| Version(old).after_write(epoch).0))
     }
 }
 
@@ -96,3 +64,18 @@ impl PartialEq for SharedVersion {
 }
 
 impl Eq for SharedVersion {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_counts_only_its_latest_epochs_writes_and_never_spills_into_the_next() {
+        let after = |epochs: &[u32]| epochs.iter().fold(Version::default(), |it, &epoch| it.after_write(Epoch(epoch)));
+        assert!(after(&[0]) < after(&[0, 0]) && after(&[0, 0]) < after(&[1]));
+        assert_eq!(after(&[0, 0, 1, 0]), after(&[1]));
+        let full = Version(u32::MAX.into());
+        assert!(full.needs_new_epoch() && full.after_write(Epoch(0)) == full);
+        assert!(!full.after_write(Epoch(1)).needs_new_epoch());
+    }
+}

@@ -279,7 +279,7 @@ mod tests {
                     slab: SlabId(0),
                     bytes: SLAB_UNIT_BYTES,
                     epoch: Epoch(0),
-                    version: Version::default(),
+                    version: Version(0),
                     is_refreshing: false,
                     cloned_into: None,
                     condition,
@@ -311,7 +311,7 @@ mod tests {
         ledger.open_session(JOB, 1);
         ledger.handle_command(JOB, 1, Command::Reserve { slab, bytes: SLAB_UNIT_BYTES, replaces: None }, |_| Some(()));
         for &count in completed {
-            ledger.admit_write(JOB, slab, Epoch(0), Version([count, 0, 0, 0, 0, 0, 0, 0]), 0).unwrap();
+            ledger.admit_write(JOB, slab, Epoch(0), Version(count)).unwrap();
         }
         let mut stock = Stock { is_heard: false, ..ledger.stock(JOB) };
         stock.copies[0].condition = Condition::Frozen;
@@ -355,9 +355,6 @@ mod tests {
         };
         assert!(matches!(tasks_beside(&[0, 1])[..], [(1, Task::Doom(.., true))]));
         let tasks = tasks_beside(&[0]);
-        assert!(matches!(
-            tasks[..],
-            [(2, Task::Clone(Pull { version: Version([2, 0, 0, 0, 0, 0, 0, 0]), .. })), (3, Task::Clone(_))]
-        ));
+        assert!(matches!(tasks[..], [(2, Task::Clone(Pull { version: Version(2), .. })), (3, Task::Clone(_))]));
     }
 }

@@ -37,7 +37,7 @@ pub struct Replica<M> {
     bytes: u64,
     first_epoch: Epoch,
     /// Counts the writes that it has admitted, on top of those that its source had.
-    pub version: SharedVersion,
+    version: SharedVersion,
     // Changed only through `&mut Ledger`, which orders them. They are atomic because replicas are shared.
     epoch: AtomicU32,
     is_complete: AtomicBool,
@@ -84,7 +84,7 @@ impl<M> Replica<M> {
 
     /// Whether it lacks a write that had completed at `version`.
     fn is_behind(&self, version: Version) -> bool {
-        self.version.get().lacks(version)
+        self.version.get() < version
     }
 
     /// Whether it has all that was written up to the epoch `floor`, unless the lender's memory has gone back.
@@ -580,7 +580,6 @@ impl<M> Ledger<M> {
         slab: SlabId,
         epoch: Epoch,
         version: Version,
-        tag: u32,
     ) -> Result<WritePermit<M>, Status> {
         let copy = self.copy(job, slab)?;
         if !copy.is_complete() && self.notes_bytes.load(Ordering::Relaxed) > self.max_notes_bytes {
@@ -593,7 +592,7 @@ impl<M> Ledger<M> {
         if copy.is_behind(version) {
             return Err(Status::WrongEpoch);
         }
-        copy.version.count_write(tag as usize % farside_wire::WRITERS, epoch);
+        copy.version.count_write(epoch);
         copy.writers.fetch_add(1, Ordering::Relaxed);
         Ok(WritePermit { copy: Arc::clone(copy), is_filling: !copy.is_complete() })
     }
@@ -819,7 +818,7 @@ mod tests {
             slab,
             epoch,
             floor: Epoch(0),
-            version: Version::default(),
+            version: Version(0),
             bytes,
             source,
             address,
@@ -940,7 +939,7 @@ mod tests {
             assert!(starts_pull(&mut ledger, 2, Some(1)));
             assert_eq!(ledger.used_bytes(), ledger.capacity_bytes());
             assert_eq!(
-                ledger.admit_read(JOB, SlabId(2), Epoch(1), Version::default()).err(),
+                ledger.admit_read(JOB, SlabId(2), Epoch(1), Version(0)).err(),
                 Some(Status::UnknownSlab),
                 "not filled yet"
             );
@@ -970,19 +969,16 @@ mod tests {
         let pull = copy.pull.lock().unwrap();
         ledger.finish_pull(JOB, &pull, &copy, true);
         ledger.max_notes_bytes = 1000;
-        assert!(
-            starts_pull(&mut ledger, 3, None)
-                && ledger.admit_write(JOB, SlabId(3), Epoch(1), Version::default(), 0).is_ok()
-        );
+        assert!(starts_pull(&mut ledger, 3, None) && ledger.admit_write(JOB, SlabId(3), Epoch(1), Version(0)).is_ok());
     }
 
     #[test]
     fn a_fence_stops_new_writes_and_waits_for_admitted_ones() {
         let mut ledger = ledger_with_slab(1);
-        let permit = ledger.admit_write(JOB, SLAB, Epoch(0), Version::default(), 0).unwrap();
-        let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version::default() };
+        let permit = ledger.admit_write(JOB, SLAB, Epoch(0), Version(0)).unwrap();
+        let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) };
         assert_eq!(run(&mut ledger, fence.clone()), None);
-        assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0), Version::default(), 0).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_write(JOB, SLAB, Epoch(0), Version(0)).err(), Some(Status::WrongEpoch));
         drop(permit);
         assert_eq!(run(&mut ledger, fence), Some(Outcome::Fenced(SLAB, Epoch(1))));
     }
@@ -990,18 +986,18 @@ mod tests {
     #[test]
     fn a_read_survives_a_fence_but_is_not_served_by_a_later_copy() {
         let mut ledger = ledger_with_slab(1);
-        run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version::default() });
-        assert!(ledger.admit_read(JOB, SLAB, Epoch(0), Version::default()).is_ok());
+        run(&mut ledger, Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) });
+        assert!(ledger.admit_read(JOB, SLAB, Epoch(0), Version(0)).is_ok());
         run(&mut ledger, Command::Free { slab: SLAB, floor: None });
         let copy = ledger.create(JOB, SLAB, SLAB_UNIT_BYTES, Epoch(2), u64::MAX, |_| Some(())).unwrap();
         copy.is_complete.store(true, Ordering::Relaxed);
-        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1), Version::default()).err(), Some(Status::WrongEpoch));
+        assert_eq!(ledger.admit_read(JOB, SLAB, Epoch(1), Version(0)).err(), Some(Status::WrongEpoch));
     }
 
     #[test]
     fn old_sessions_other_jobs_and_reclaimed_jobs_get_nothing() {
         let mut ledger = ledger_with_slab(1);
-        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0), Version::default()).err(), Some(Status::UnknownSlab));
+        assert_eq!(ledger.admit_read(JobId(2), SLAB, Epoch(0), Version(0)).err(), Some(Status::UnknownSlab));
         assert!(ledger.open_session(JOB, 2));
         assert_eq!(run(&mut ledger, Command::Free { slab: SLAB, floor: None }), None);
         assert_eq!(ledger.reclaim(JOB), SLAB_UNIT_BYTES);

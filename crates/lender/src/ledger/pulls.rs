@@ -80,8 +80,7 @@ impl<M> Ledger<M> {
             *clone.cloned_into.lock() = Some(pull.claim);
             return Some(clone);
         };
-        let lags = old.epoch() == pull.epoch && old.is_behind(pull.version);
-        if !old.is_complete() || !(lags || old.epoch() < pull.epoch) {
+        if !old.is_complete() || (old.epoch(), old.version.get()) >= (pull.epoch, pull.version) {
             return None;
         }
         old.freeze();
@@ -179,7 +178,7 @@ mod tests {
             slab,
             epoch,
             floor: epoch,
-            version: Version::default(),
+            version: Version(0),
             bytes: SLAB_UNIT_BYTES,
             source: LenderId(0),
             address: ([127, 0, 0, 1], 1).into(),
@@ -209,16 +208,15 @@ mod tests {
         ledger.handle_command(job, 1, Command::Reserve { slab, bytes, replaces: None }, |_| Some(()));
         let (old, epoch) = (Epoch(0), Epoch(1));
         let pull = order(slab, epoch);
-        let permit = ledger.admit_write(job, slab, old, Version::default(), 0).unwrap();
+        let permit = ledger.admit_write(job, slab, old, Version(0)).unwrap();
         assert!(ledger.begin_clone(job, pull, |_| None).is_none());
         drop(permit);
         let (copy, mut landed) = (ledger.begin_clone(job, pull, |_| None).unwrap(), 0);
         copy.land(epoch, 0..8, |run| landed += run.len());
         assert_eq!((landed, copy.is_complete(), copy.epoch()), (8, true, old));
 
-        ledger
-            .handle_command(job, 1, Command::Fence { slab, epoch, floor: old, version: Version::default() }, |_| None);
-        assert!(ledger.admit_write(job, slab, epoch, Version::default(), 0).is_ok());
+        ledger.handle_command(job, 1, Command::Fence { slab, epoch, floor: old, version: Version(0) }, |_| None);
+        assert!(ledger.admit_write(job, slab, epoch, Version(0)).is_ok());
         copy.land(epoch, 8..16, |_| panic!("a piece has landed on a copy that takes writes"));
     }
 }

@@ -332,12 +332,12 @@ impl Task {
     }
 
     fn begin(&mut self, job: JobId, body: &Body<'_>, arrived_at: Instant, turn: &mut Turn<'_>) {
-        let Request { slab, epoch, version, class, shape, tag } = self.request;
+        let Request { slab, epoch, version, class, shape, .. } = self.request;
         (self.has_begun, self.checksum, self.unpacked) = (true, Checksum::default(), Unpacked::default());
         let delay = turn.started_at.saturating_duration_since(arrived_at);
         turn.credits.handle_delay(class, delay);
         if shape.is_write {
-            match turn.state.ledger.read().admit_write(job, slab, epoch, version, tag) {
+            match turn.state.ledger.read().admit_write(job, slab, epoch, version) {
                 Ok(permit) if body.reach_bytes(&shape) <= permit.replica().bytes() => self.permit = Some(permit),
                 Ok(_) => self.status = Status::OutOfRange,
                 Err(status) => self.status = status,

@@ -39,14 +39,8 @@ pub fn reserve(lender: &Lender, job: JobId, slab: SlabId) {
 
 /// A request to `SLAB`, with the right checksums.
 pub fn frame(shape: Shape, body: &[u8]) -> Vec<u8> {
-    let header = Header::new(&Request {
-        slab: SLAB,
-        epoch: Epoch(0),
-        version: Version::default(),
-        tag: 0,
-        class: Class::Demand,
-        shape,
-    });
+    let header =
+        Header::new(&Request { slab: SLAB, epoch: Epoch(0), version: Version(0), tag: 0, class: Class::Demand, shape });
     let sum = Checksum::of(body).value().to_le_bytes();
     [header.as_bytes(), body, if body.is_empty() { &[] } else { &sum }].concat()
 }

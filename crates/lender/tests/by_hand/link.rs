@@ -66,7 +66,7 @@ fn a_fence_does_not_wait_while_a_half_applied_write_shares_the_link() {
     while reader.read(0, 1).1 != [7] {}
 
     assert_eq!(
-        control.command(Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version::default() }),
+        control.command(Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) }),
         Outcome::Fenced(SLAB, Epoch(1))
     );
     assert_eq!(reader.read(ELEMENTS - 1, 1).1, [7]);

@@ -37,7 +37,7 @@ fn a_pull_succeeds_although_its_first_calls_are_lost() {
         slab: SLAB,
         epoch: Epoch(1),
         floor: Epoch(0),
-        version: Version::default(),
+        version: Version(0),
         bytes: SLAB_UNIT_BYTES,
         source: source.id(),
         address: lossy_way(source.address(), 2),

@@ -130,7 +130,7 @@ fn a_fence_completes_a_packed_write_that_is_half_applied() {
     });
     while reader.read(0, 1).1 != [7] {}
 
-    let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version::default() };
+    let fence = Command::Fence { slab: SLAB, epoch: Epoch(1), floor: Epoch(0), version: Version(0) };
     assert_eq!(control.command(fence), Outcome::Fenced(SLAB, Epoch(1)));
     assert!((1..=16).rev().all(|part| reader.read(SLAB_BYTES / 16 * part - 1, 1).1 == [7]));
 }

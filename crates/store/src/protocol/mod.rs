@@ -22,12 +22,6 @@
 //!
 //! Why there is always room for those copies is at the top of `coordinator/standby.rs`.
 
-/// The words in `TRIAL` choose what a sweep compares.
-pub(crate) fn tries(word: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.contains(word)
-}
-
 mod config;
 mod coordinator;
 mod dispatcher;

@@ -151,8 +151,6 @@ impl Tables {
 #[derive(Debug, Default)]
 pub(crate) struct View {
     generation: AtomicU64,
-    /// How many dispatchers there have been.
-    pub writers: AtomicUsize,
     /// How many routes [await a repair](Route::awaits_repair).
     slabs_in_repair: AtomicUsize,
     tables: RwLock<Tables>,

@@ -296,7 +296,7 @@ impl Lender {
             self.ledger.count_served(frame.bytes.into());
             return self.reply(id, &frame, cells, network);
         }
-        match self.ledger.admit_write(JOB, frame.slab, frame.epoch, frame.version, frame.tag) {
+        match self.ledger.admit_write(JOB, frame.slab, frame.epoch, frame.version) {
             Ok(permit) => {
                 let accepted = self.accepted.get_mut(&id).unwrap();
                 accepted.applying = Some((permit, frame));

@@ -533,11 +533,3 @@ fn many_seeds_lose_nothing() {
     }
     assert!(failures.is_empty(), "these seeds failed:\n{}", failures.join("\n"));
 }
-
-#[test]
-#[ignore = "a long sweep"]
-fn sweep_instant_resumptions() {
-    let seeds = std::env::var("SEEDS").unwrap().parse().unwrap();
-    let (_, failed) = sweep(0..seeds, usize::MAX, |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant());
-    println!("FAILED {} of {seeds}: {failed:?}", failed.len());
-}

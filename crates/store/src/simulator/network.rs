@@ -71,8 +71,6 @@ pub struct Connection {
     pub meant_for: Option<LenderId>,
     /// The caller has closed its end.
     pub is_abandoned: bool,
-    /// When the lender last sent anything on it.
-    pub answered_at: Duration,
 }
 
 /// Until when each direction between a machine and the rest is down.
@@ -156,7 +154,6 @@ impl Network {
             relay_machine: None,
             meant_for: None,
             is_abandoned: false,
-            answered_at: self.now,
         };
         self.last_connection += 1;
         self.connections.insert(self.last_connection, connection);
@@ -175,7 +172,6 @@ impl Network {
         let due = self.due();
         if let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_cut) {
             connection.to_job.send(due, message);
-            connection.answered_at = self.now;
         }
     }
 

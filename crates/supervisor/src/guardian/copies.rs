@@ -310,5 +310,5 @@ impl Copies {
 }
 
 fn is_good(copy: &Held, slab: &Whereabouts) -> bool {
-    copy.condition.is_complete() && copy.epoch >= slab.floor && !copy.version.lacks(slab.version)
+    copy.condition.is_complete() && copy.epoch >= slab.floor && copy.version >= slab.version
 }

@@ -32,7 +32,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use farside_wire::data::{Reply, Status};
 use farside_wire::handshake::Role;
-use farside_wire::{Class, Epoch, JobId, SlabId, Version, WRITERS};
+use farside_wire::{Class, Epoch, JobId, SlabId, Version};
 pub(crate) use held::HeldWrite;
 use lenders::Lenders;
 #[cfg(test)]
@@ -87,7 +87,6 @@ struct Pending<P: Payload> {
     serial: u64,
     /// Of its latest try.
     epoch: Epoch,
-    audits: u64,
     links: usize,
     has_failed: bool,
     failures: u32,
@@ -191,9 +190,7 @@ pub(crate) struct Dispatcher<P: Payload> {
     is_stirred: bool,
     pass: u64,
     serial: u64,
-    /// Its remainder by [`WRITERS`] is `writer`.
     tag: u32,
-    writer: usize,
     now: Duration,
     check_at: Duration,
     /// From which lender a late read was last taken to another copy, and when.
@@ -211,8 +208,6 @@ pub(crate) struct Dispatcher<P: Payload> {
 
 impl<P: Payload> Dispatcher<P> {
     pub fn new(view: Arc<View>, config: &Config, seed: u64) -> Self {
-        let number = view.writers.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        let number = if super::tries("one-count") { 0 } else { number };
         Self {
             view,
             generation: 0,
@@ -231,8 +226,7 @@ impl<P: Payload> Dispatcher<P> {
             is_stirred: false,
             pass: 0,
             serial: 0,
-            tag: (number % WRITERS) as u32,
-            writer: number % WRITERS,
+            tag: 0,
             now: Duration::ZERO,
             check_at: Duration::ZERO,
             last_hedge: None,
@@ -280,7 +274,6 @@ impl<P: Payload> Dispatcher<P> {
             class,
             serial,
             epoch,
-            audits: 0,
             links,
             has_failed,
             failures,
@@ -465,11 +458,7 @@ impl<P: Payload> Dispatcher<P> {
         else {
             return Try::Released;
         };
-        let shared = Arc::clone(version);
-        let (version, copies) = (&shared, copies.clone());
-        let audits = if self.pending[slot].payload.is_write() { version.audits() } else { 0 };
-        self.pending[slot].audits = audits;
-        let (mut version, mut copies) = (version.get(), copies);
+        let (version, mut copies) = (version.get(), copies.clone());
         let request = &mut self.pending[slot];
         let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
@@ -488,9 +477,6 @@ impl<P: Payload> Dispatcher<P> {
                 };
             }
             copies.extend(filling);
-            if !super::tries("one-count") {
-                version = version.after_writes(self.writer, epoch, writes.on_links);
-            }
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
@@ -506,7 +492,7 @@ impl<P: Payload> Dispatcher<P> {
             let Some(peer) = self.lenders.choose_for(id, &copies, request.class, self.now) else { return Try::Stuck };
             links.push(LinkId::direct(request.class, peer));
         }
-        self.tag = self.tag.wrapping_add(WRITERS as u32);
+        self.tag = self.tag.wrapping_add(1);
         request.payload.stamp(id, epoch, version, self.tag);
         (request.epoch, request.links, request.has_failed) = (epoch, links.len(), false);
         for link in links {
@@ -539,15 +525,6 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn leave_link(&mut self, slot: usize, is_done: bool) {
-        let Pending { id, epoch, audits, links, has_failed, ref payload, .. } = self.pending[slot];
-        let is_last_reply =
-            is_done && links == 1 && payload.is_write() && !has_failed && self.writes[&id].failed_in.is_none();
-        if is_last_reply {
-            self.notices.extend(self.routes.count_completed_write(id, self.writer, epoch));
-        }
-        let is_overtaken =
-            is_last_reply && self.route(Slab::of(id)).is_some_and(|it| it.id == id && it.version.audits() != audits);
-        let is_done = is_done && !(is_overtaken && !super::tries("no-resend"));
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
@@ -569,6 +546,9 @@ impl<P: Payload> Dispatcher<P> {
             request.next_try_at = self.now + Duration::from_millis(backoff_log_ms.map_or(0, |log| 1 << log));
             if request.parts.is_empty() { self.park(slot) } else { self.unbundle(slot) }
         } else if request.links == 0 {
+            if request.payload.is_write() {
+                self.notices.extend(self.routes.count_completed_write(request.id, request.epoch));
+            }
             self.complete(slot, Ok(()));
         }
     }

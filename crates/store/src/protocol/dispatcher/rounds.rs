@@ -65,7 +65,7 @@ impl<P: Payload> Dispatcher<P> {
     }
 
     fn send_bundle(&mut self, token: u64, Bundle { link, bytes, mut parts }: Bundle<P::Gather>) {
-        self.tag = self.tag.wrapping_add(farside_wire::WRITERS as u32);
+        self.tag = self.tag.wrapping_add(1);
         let Part { id, epoch, .. } = parts[0];
         let payload = P::bundle(&parts, self.tag);
         if parts.len() == 1 {

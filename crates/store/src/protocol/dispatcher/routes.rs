@@ -38,10 +38,9 @@ impl Routes {
     }
 
     /// Raises the slab's version, unless it has been released. That must come before anybody hears of the completion.
-    pub fn count_completed_write(&self, id: SlabId, writer: usize, epoch: Epoch) -> Option<Notice> {
+    pub fn count_completed_write(&self, id: SlabId, epoch: Epoch) -> Option<Notice> {
         let route = self.known[Slab::of(id).index()].route.as_ref().filter(|route| route.id == id)?;
-        route.version.count_write(writer, epoch);
-        route.version.get().needs_new_epoch(writer).then_some(Notice::Fence(id, epoch))
+        route.version.count_write(epoch).needs_new_epoch().then_some(Notice::Fence(id, epoch))
     }
 
     /// Counts traffic to a slab whose route is known.

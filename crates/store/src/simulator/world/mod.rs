@@ -412,16 +412,8 @@ impl World {
         let is_withdrawable = self.withdraws && writes.is_some_and(|writes| model.is_alone(&writes));
         let token = self.last_token | if is_withdrawable { Completion::WITHDRAWABLE } else { 0 };
         let bytes = rng.choice([8, 100 << 10, 2 << 20]).unwrap();
-        let frame = Frame {
-            token,
-            slab: SlabId(0),
-            epoch: Epoch(0),
-            version: Version::default(),
-            tag: 0,
-            bytes,
-            writes,
-            parts: None,
-        };
+        let frame =
+            Frame { token, slab: SlabId(0), epoch: Epoch(0), version: Version(0), tag: 0, bytes, writes, parts: None };
         self.submitted.insert(token, Submitted { model: index, frame, floor: model.completed });
         self.channels[channel].dispatcher.handle_request(model.slab, rng.choice(Class::ALL).unwrap(), token, frame);
     }

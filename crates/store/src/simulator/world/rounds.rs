@@ -26,7 +26,7 @@ impl World {
                 token,
                 slab: SlabId(0),
                 epoch: Epoch(0),
-                version: Version::default(),
+                version: Version(0),
                 tag: 0,
                 bytes,
                 writes: None,

@@ -22,9 +22,13 @@ fn snapshot_of(lender: &Lender) -> Ledger<Memory> {
     assert_eq!(ledger.stock(JOB).room.account, stock.room.account);
     for Held { slab, bytes, epoch, version, .. } in stock.copies {
         let Some(cells) = lender.cells(slab) else { continue };
-        let fence = |epoch| Command::Fence { slab, epoch, floor: Epoch(0), version: Version::default() };
+        let fence = |epoch| Command::Fence { slab, epoch, floor: Epoch(0), version: Version(0) };
+        let written_in = Epoch(u32::try_from(version.0 >> u32::BITS).unwrap());
         ledger.handle_command(JOB, 0, Command::Reserve { slab, bytes, replaces: None }, |_| Some(Memory::new(cells)));
-        ledger.admit_read(JOB, slab, Epoch(0), Version::default()).unwrap().version.raise_to(version);
+        ledger.handle_command(JOB, 0, fence(written_in), |_| None);
+        for _ in Version::start_of(written_in).0..version.0 {
+            ledger.admit_write(JOB, slab, written_in, Version(0)).unwrap();
+        }
         ledger.handle_command(JOB, 0, fence(epoch), |_| None);
     }
     ledger
@@ -88,33 +92,12 @@ impl World {
         let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
         let Some(index) = self.network.rng.choice(holders) else { return self.network.tally };
         let snapshot = snapshot_of(&self.lenders[index]);
-        let taken_at = self.network.now;
         let completed = Vec::from_iter(self.models.iter().map(|model| model.completed));
         let time = Duration::from_millis(self.network.rng.choice([30, 300, 1000]).unwrap());
         self.work_for(time);
         if is_instant {
-            if crate::protocol::tries("stopped") {
-                let until = self.network.now + Duration::from_secs(8);
-                self.suspend(until);
-                self.wait_until("the machine", |world| world.network.now + Duration::from_secs(1) >= until);
-            }
-            if crate::protocol::tries("used-break") {
-                let machine = self.lenders[index].machine;
-                let used = self.network.connections.iter().filter(|(_, it)| {
-                    it.answered_at > taken_at && (it.machine == machine || it.relay_machine == Some(machine))
-                });
-                for id in Vec::from_iter(used.map(|(&id, _)| id)) {
-                    self.network.cut(id, Loss::Broken);
-                    self.lenders[index].forget(id, &mut self.network);
-                }
-            }
             self.resume(index, snapshot);
-            self.wait_until("the job", |world| world.network.now >= world.control.thread.away_until);
             self.work_for(time);
-            if !crate::protocol::tries("hasty") {
-                let until = self.network.now + Duration::from_secs(2);
-                self.wait_until("the job to have a new session", |world| world.network.now >= until);
-            }
             return self.recover();
         }
         self.wait_until("the job to have had its replies", |world| world.submitted.is_empty());

@@ -168,14 +168,14 @@ impl Replicas {
 
     /// Has the lender say so if its copy lacks a completed write.
     pub fn verify(&self, peer: Peer, peers: &mut Peers) {
-        peers.send(peer, Command::Verify { slab: self.id, floor: self.floor, version: self.version.audit() });
+        peers.send(peer, Command::Verify { slab: self.id, floor: self.floor, version: self.version.get() });
     }
 
     pub(super) fn entrust(&mut self, copies: Copies, peers: &mut Peers) {
         for &peer in copies.iter().filter(|peer| !self.entrusted.contains(peer)) {
             peers.send(
                 peer,
-                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.audit() },
+                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
             );
         }
         (self.entrusted, self.needs_fence) = (copies, true);
@@ -190,7 +190,7 @@ impl Replicas {
     fn fence(&self, peer: Peer, peers: &mut Peers) {
         peers.send(
             peer,
-            Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.audit() },
+            Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
         );
     }
 
