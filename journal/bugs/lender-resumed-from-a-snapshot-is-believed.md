@@ -26,7 +26,8 @@
 
 - A count does not say *which* writes a copy has. If the resumed copy has or gets as many other writes as it has lost, it passes until those complete. They must have been addressed to that slab before the first lost one completed.
   So the machine has to crash, and be back, while writes are in flight that are as old as the slab's first after the snapshot. We had taken that for too narrow to meet, but the first form of the simulator's story, in which a resumption takes no time, read old values in 3 of 300 seeds.
-  That form is kept as a test that is expected to fail. A digest of the writes would close the race, but needs a version for each copy and a list of recent digests beside it.
+  That form is kept as a test that is expected to fail. [A count for each writer](../a-count-for-each-writer.md) was built, and took it from 66 of 3,000 seeds to 0 of 6,000. It was reverted, as it is exact only with a count for each of a job's channels in every request.
+- In the same window, a lost write's acknowledgement may be read only after a fence or a verification has passed the copy. A sync or a pull then counts on that copy. The same attempt found this, and has its cure.
 - A copy that comes back from before its move takes up room until its slab is released or the job ends.
 - Beside a suspended job, caretakers [refresh an old copy](stopping-lender-counts-on-a-resumed-copy.md) from the other. If that is lost first, the job ends with 69 when it needs that slab, and reads nothing old.
 
@@ -34,7 +35,7 @@
 
 With *k* writes to a slab in flight, any subset of them may have completed, and the copy may hold any other subset. The copy is good if the first is contained in the second.
 Sound copies often hold more than has completed, so a test for equality, such as a digest's, would refuse those. And a test of containment needs *k* bits in the request, whatever the encoding.
-So every cure either names the writes, makes the order total, or has each copy keep its own history. None was built. These were worked through:
+So every cure either names the writes, makes the order total, or has each copy keep its own history. Besides the count for each writer, these were worked through on paper:
 
 | Cure | Why it is exact | What every job would pay |
 |---|---|---|
@@ -44,4 +45,4 @@ So every cure either names the writes, makes the order total, or has each copy k
 | Trust a read only if no write to its slab is in flight | The two sets are then equal | Page faults wait for write-backs |
 | Each acknowledgement gives the copy's count and a digest of its history, and requests name the latest | A history that has forked has another digest | No waits. But versions become a copy's own, in relays, fences, pulls, clones and the guardian, and each copy keeps a list of recent digests |
 
-The last is the one to build if machines come to be resumed within the time of one write. A write whose lender is silent, or whose connection breaks, is followed by a fence, and a fence exposes a copy that is behind.
+The last turned out [not to be exact](../a-count-for-each-writer.md#why-not-the-digest).
