@@ -8,15 +8,18 @@ use std::ffi::c_int;
 
 use crate::c_library::symbols::Library;
 
-/// How the names begin of the libraries whose only handler is a reporter: gfortran's, Open MPI's, and UCX beneath that.
+/// The libraries whose only handler is a reporter: gfortran's, Open MPI's, and UCX beneath that.
 const REPORTING_LIBRARIES: [&str; 3] = ["libgfortran", "libopen-pal", "libucs"];
 
 /// Whether the function at this address, set with these flags, is a reporter.
 pub(super) fn is_reporter(handler: usize, flags: c_int) -> bool {
     let library = Library::around(handler);
-    let is_named = |start: &str| library.name().is_some_and(|name| name.to_bytes().starts_with(start.as_bytes()));
+    // A version follows the name, or in a wheel a hash.
+    let is_named = |stem: &str| {
+        matches!(library.name().and_then(|name| name.to_bytes().strip_prefix(stem.as_bytes())), Some([b'.' | b'-', ..]))
+    };
     // An executable that embeds Python may have handlers of its own.
-    let is_python = is_named("libpython")
+    let is_python = is_named("libpython3")
         || library.defines(c"Py_BytesMain")
             && Library::executable().contains(handler)
             && crate::job::program_name().starts_with("python");

@@ -173,12 +173,16 @@ fn the_runtime_imports_no_cancellation_point() {
 
 #[test]
 fn only_a_librarys_crash_reporter_leaves_the_buffers() {
-    let cluster = Cluster::start(3, "64MiB");
+    let (cluster, folder) = (Cluster::start(3, "64MiB"), scratch());
+    let source = farside_e2e::root().join("tests/programs/exits/handler_in_a_library.c");
+    let library = folder.path().join("libucsc.so");
+    command("clang-22").args(["-shared", "-fPIC", "-Wl,-soname,libucsc.so", "-o"]).args([&library, &source]).success();
     for (setting, has_buffers) in [
         ("faulthandler.enable()", "1\n"),
         ("ctypes.CDLL('libgfortran.so.5')._gfortran_set_options(7, (ctypes.c_int * 7)(0, 0, 0, 1, 1, 0, 0))", "1\n"),
         ("signal.signal(signal.SIGFPE, print)", "0\n"),
         ("libc.signal(signal.SIGFPE, libc.abort)", "0\n"),
+        (&format!("ctypes.CDLL('{}')", library.display()), "0\n"),
     ] {
         let script = format!(
             "import ctypes, faulthandler, signal; libc = ctypes.CDLL(None); {setting}
