@@ -35,3 +35,13 @@ The load average passed 600 when the 14 were lost, so the lenders may have had n
 
 [The soak's writers](../tests/networks/writers) got 78 and 82 MiB/s with 4 and 10 jobs, at 500 Mbit/s with TLS, and lost no connection and no lender. **Its forty jobs had not ended after twelve minutes,** where the links need five.
 Their 640 OpenMP threads shared those four cores with other work, and the run was stopped without a trace. It must be repeated on free cores.
+
+## One dropped connection at ten jobs
+
+A later run of those writers on a quiet machine had one connection closed. Its reason is logged only at the level `debug`, so this is by reading. A healthy job can still lose a connection in two ways.
+
+- **Seven in eight holders are silent for a second.** While only the relays' share is full, only relays are counted, which are about 32. A lender cannot tell a flow that TCP has backed off from a stopped job's.
+- **All buffers together pass their limit.** Then a reader goes first, and the count does not tell it from a write.
+
+A lender that has itself stood still closes nothing for that: it takes in its sockets' events first, and a connection that has data is not stalled.
+No small cure was found. A longer time for the first is the option that was turned down above. The next such run should have its lenders log at `debug`.

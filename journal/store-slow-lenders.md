@@ -33,7 +33,7 @@ A first version, 6cdd9d4d, was taken back because it never named the lender on r
 | On idle cores the others were awaited for under a millisecond a second, and dropped out of the sums | A lender stays in while it has time or bytes |
 | Asking the other copy hid a lender that loses large packets, as its connection was never given up | A late read also has its lender probed with a large packet |
 
-**Not done.** A job whose data is on fewer than four lenders finds none slow. One that only reads avoids a slow lender, but may never name it. Writes go to the slow lender until their slab has moved.
+**Not done.** A job whose data is on only two lenders finds none slow; [three were mended later](bugs/slow-lender-is-never-left-among-three.md). One that only reads avoids a slow lender, but may never name it. Writes go to the slow lender until their slab has moved.
 
 ## Attempts to break it
 

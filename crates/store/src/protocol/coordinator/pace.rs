@@ -10,6 +10,9 @@
 //! the job *finds* it slow, and tells it so. From its jobs' findings the lender gives [one verdict](farside_wire::control::Room::is_slow) to
 //! all jobs, so that those which have not waited for it yet never need to. A host or a rack is slow if most of its lenders are.
 //!
+//! Among three lenders, a slow one shares a relay with each of the others, so all seem late alike. There it first gets its writes
+//! directly because it is *outrun*: both others have lately moved far more than it has. Only lags can make it slow.
+//!
 //! A slow lender gets no new slabs, is read last, and the job's copies move off it where there is room. See journal/store-slow-lenders.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +33,8 @@ const WAKES_PER_TRIP: u32 = 8;
 const LONGEST_OWN_DELAY: Duration = Duration::from_millis(25);
 /// It is kept out of relays once it has lagged in this many more periods than not, and is slow after twice as many.
 const LAGS_TO_DOUBT: u32 = 2;
+/// A lender's peak load fades by this factor in each period. It must outlast the seconds in which the job waits only for a slow lender.
+const PEAK_FADING: f64 = 0.875;
 /// It gets another chance after this long without a lag.
 const SLOW_FOR: Duration = Duration::from_secs(300);
 
@@ -54,6 +59,8 @@ struct Figures {
     trips: f64,
     /// The bytes a second that it reads and writes, for all jobs.
     load: f64,
+    /// The most that this has lately been.
+    peak_load: f64,
     /// Some of the latest period's wait was for relayed writes.
     is_shared: bool,
 }
@@ -84,10 +91,13 @@ impl Pace {
         self.recent.retain(|&peer, sum| {
             let [seconds, bytes, trips] = [sum.seconds, sum.bytes, sum.trips].map(|figure| figure / 2.0);
             let is_shared = waits.get(&peer).is_some_and(|wait| wait.is_shared);
-            *sum = Figures { seconds, bytes, trips, load: peers[peer].load.bytes_per_s, is_shared };
+            let load = peers[peer].load.bytes_per_s;
+            let peak_load = load.max(sum.peak_load * PEAK_FADING);
+            *sum = Figures { seconds, bytes, trips, load, peak_load, is_shared };
             (seconds >= 1e-3 || bytes >= 1024.0) && peers[peer].is_up()
         });
         let (lagging, suspects) = (lagging(&self.recent, self.own_delay), suspects(&self.recent));
+        let outrun = outrun_among_three(&self.recent);
         self.own_delay -= self.own_delay / 4;
         let time_of = |peer: Peer| waits.get(&peer).map_or(Duration::ZERO, |wait| wait.time);
         // Slowness is relative to the others, so they must be the majority.
@@ -108,6 +118,11 @@ impl Pace {
                 true if is_in_repair => before,
                 _ if is_undecided && !(lags && stands_out()) => before,
                 true => (before + 1).min(2 * LAGS_TO_DOUBT),
+                false if is_awaited && outrun == Some(peer) && before < LAGS_TO_DOUBT && !is_in_repair => {
+                    before + u32::from(waits[&peer].is_shared)
+                }
+                // Its partners' figures still hold the waits that they shared with it, and must not acquit it.
+                false if is_awaited && outrun == Some(peer) => before,
                 // Among several slow lenders the job waits for one after another. A lull acquits none of them.
                 false if !waits.contains_key(&peer) || suspects.contains_key(&peer) => before,
                 false => before.saturating_sub(1),
@@ -177,12 +192,21 @@ fn lagging(lenders: &BTreeMap<Peer, Figures>, own_delay: Duration) -> Vec<Peer> 
 
 /// The lenders that are late and have a low rate of service, each with the time for which a usual one is awaited.
 fn suspects(lenders: &BTreeMap<Peer, Figures>) -> BTreeMap<Peer, f64> {
-    if lenders.len() < 4 {
+    if lenders.len() < 3 {
         return BTreeMap::new();
     }
     // A relay makes two lenders seem slow. So those are compared with the lower quartile, and the others with the median.
-    let by_quartile = suspects_beside(lenders, (lenders.len() - 1) / 4).filter(|(peer, _)| lenders[peer].is_shared);
+    // Among three that would be the quickest, which is so only by chance.
+    let by_quartile = suspects_beside(lenders, (lenders.len() - 1) / 4)
+        .filter(|(peer, _)| lenders[peer].is_shared && lenders.len() > 3);
     suspects_beside(lenders, (lenders.len() - 1) / 2).chain(by_quartile).collect()
+}
+
+/// If the job uses three lenders: the one that it waits for the longest, if that has lately moved far less than each of the others.
+fn outrun_among_three(lenders: &BTreeMap<Peer, Figures>) -> Option<Peer> {
+    let (&peer, longest) = lenders.iter().max_by(|one, other| one.1.seconds.total_cmp(&other.1.seconds))?;
+    let quicker = lenders.values().filter(|it| it.peak_load > LAG_FACTOR * longest.peak_load).count();
+    (lenders.len() == 3 && quicker == 2).then_some(peer)
 }
 
 /// The usual figure is that of the given `rank`, from the least.
@@ -211,10 +235,11 @@ mod tests {
     /// Seven lenders each move 100 MB for the job in 0.2 s, and 800 MB in all.
     fn lags(seconds: f64, load: f64) -> bool {
         let usual = (1..8).map(|peer| {
-            (Peer(peer), Figures { seconds: 0.2, bytes: 100e6, trips: 50.0, load: 800e6, is_shared: false })
+            (Peer(peer), Figures { seconds: 0.2, bytes: 100e6, trips: 50.0, load: 800e6, ..Figures::default() })
         });
-        let all =
-            usual.chain([(Peer(0), Figures { seconds, bytes: 100e6, trips: 50.0, load, is_shared: false })]).collect();
+        let all = usual
+            .chain([(Peer(0), Figures { seconds, bytes: 100e6, trips: 50.0, load, ..Figures::default() })])
+            .collect();
         lagging(&all, Duration::ZERO) == [Peer(0)]
     }
 
@@ -222,9 +247,9 @@ mod tests {
     fn a_lender_that_gets_the_small_requests_lags_only_if_its_round_trips_are_slower_too() {
         let lags = |trips: f64| {
             let usual = (1..4).map(|peer| {
-                (Peer(peer), Figures { seconds: 0.1, bytes: 20e6, trips: 10.0, load: 20e6, is_shared: false })
+                (Peer(peer), Figures { seconds: 0.1, bytes: 20e6, trips: 10.0, load: 20e6, ..Figures::default() })
             });
-            let small = Figures { seconds: 2.0, bytes: trips * 36e3, trips, load: 1e6, is_shared: false };
+            let small = Figures { seconds: 2.0, bytes: trips * 36e3, trips, load: 1e6, ..Figures::default() };
             lagging(&usual.chain([(Peer(0), small)]).collect(), Duration::ZERO) == [Peer(0)]
         };
         assert!(!lags(200.0) && lags(20.0));
@@ -241,7 +266,13 @@ mod tests {
         ];
         let all = (0..)
             .map(Peer)
-            .zip(figures.map(|(seconds, bytes, trips, load)| Figures { seconds, bytes, trips, load, is_shared: false }))
+            .zip(figures.map(|(seconds, bytes, trips, load)| Figures {
+                seconds,
+                bytes,
+                trips,
+                load,
+                ..Figures::default()
+            }))
             .collect();
         assert_eq!([100, 3000].map(|delay_us| lagging(&all, Duration::from_micros(delay_us)).len()), [1, 0]);
     }
@@ -333,6 +364,44 @@ mod tests {
             pace.review(&mut peers);
         }
         assert_eq!(slow(&peers), [0, 1, 2, 3, 4, 5]);
+    }
+
+    /// All three seem late until the relayed writes of lender 0 have ended, ten periods after it was doubted. The others move much
+    /// only in the first period and once those have ended. Returns whether lender 0 was ever doubted, and the slow ones.
+    fn judge_three(peak_load: f64, direct_wait: Duration) -> (bool, Vec<u32>) {
+        let (mut peers, mut pace) = (Peers::with_lenders(&[1; 3]), Pace::default());
+        let mut doubted_periods = 0;
+        for period in 0..30 {
+            let is_relayed = doubted_periods < 10;
+            for peer in (0..3).map(Peer) {
+                let (time, load) = match (peer.0, is_relayed) {
+                    (0, true) => (6 * REVIEW_PERIOD, 2e6),
+                    (0, false) => (direct_wait, 2e6),
+                    (_, true) => (5 * REVIEW_PERIOD, if period == 0 { peak_load } else { 1e6 }),
+                    (_, false) => (REVIEW_PERIOD / 10, peak_load),
+                };
+                peers[peer].load.bytes_per_s = load;
+                pace.handle_wait(peer, Wait { time, bytes: 2 << 20, trips: 1, is_shared: is_relayed || peer.0 > 0 });
+            }
+            pace.review(&mut peers);
+            doubted_periods += u32::from(peers[Peer(0)].is_doubted);
+        }
+        (doubted_periods > 0, slow(&peers))
+    }
+
+    #[test]
+    fn one_slow_lender_of_three_is_found_although_it_relays_to_both_others() {
+        assert_eq!(judge_three(20e6, 6 * REVIEW_PERIOD), (true, vec![0]));
+    }
+
+    #[test]
+    fn a_lender_that_is_outrun_is_not_slow_if_its_direct_writes_are_punctual() {
+        assert_eq!(judge_three(20e6, REVIEW_PERIOD / 10), (true, vec![]));
+    }
+
+    #[test]
+    fn three_lenders_that_are_late_alike_keep_their_relays() {
+        assert_eq!(judge_three(4e6, 6 * REVIEW_PERIOD), (false, vec![]));
     }
 
     #[test]
