@@ -139,8 +139,8 @@ impl Sizing {
     fn alert(&mut self, counters: &Counters, now: Instant) -> Option<String> {
         let alert = self.is_stuck(counters, now).then(|| {
             format!(
-                "cannot give {} back, and keeps the data in it: no other lender in reach has room. \
-                 Add a lender or end a job",
+                "cannot give {} back yet, and keeps the data in it: none has left for {ALERT_AFTER:?}. Either it moves slowly, \
+                 or no other lender in reach has room. If this lasts, add a lender or end a job",
                 show_size(counters.excess_bytes)
             )
         });
