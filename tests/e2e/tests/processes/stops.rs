@@ -25,3 +25,15 @@ fn a_tool_that_stops_every_thread_and_reads_evicted_memory_does_not_freeze_the_j
         job.finish().success();
     }
 }
+
+#[test]
+fn a_tool_that_is_suspended_just_after_a_read_is_left_alive() {
+    if !rustix::process::geteuid().is_root() {
+        return farside_e2e::skip("only root is sure to be let trace a stranger");
+    }
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("process/stopping_reader.c", &[]).stock);
+    let job = cluster.run(&["--local-memory=512MiB"], &program).start();
+    job.wait_for_output("ready");
+    farside_e2e::command(&program).args(job.stdout().split(' ').take(2)).arg("suspended").success();
+    job.finish().success();
+}

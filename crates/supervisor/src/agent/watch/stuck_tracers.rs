@@ -55,7 +55,9 @@ fn find_reader(pid: u32, witness: c_int) -> Option<Reader> {
     let tracer = status_field(pid, witness, "TracerPid:").filter(|&tracer| tracer != 0)?;
     let process = status_field(tracer, tracer.cast_signed(), "Tgid:").filter(|&it| it != std::process::id())?;
     let thread = threads(process).find(|&thread| {
-        target_of_transfer(process, thread).is_some_and(|target| threads(pid).any(|id| id == target))
+        // One that has been stopped on its way out of the call still names it.
+        matches!(state(process, thread), Some(b'S' | b'D'))
+            && target_of_transfer(process, thread).is_some_and(|target| threads(pid).any(|id| id == target))
     })?;
     threads(pid).find(|&id| state(pid, id) == Some(b't') && is_runtimes(pid, id))?;
     Some(Reader { process, thread, switches: status_field(process, thread, "voluntary_ctxt_switches:")? })
