@@ -7,7 +7,7 @@
   A subreaper met the same, and so did any job at `kill -9 -1`.
 - **Cause:** every process in a container descends from its first, so the gatekeeper, the agent and the guardian do too. They were hidden from `wait`, but not from `/proc` or `kill`.
 - **Fix:** all helpers are now in one session, by which [the runtime knows them](../../crates/runtime/src/system_calls/helpers.rs).
-  - Where the job is a container's first process, its listings of `/proc` leave them out, and `kill` does not find them for `SIGKILL` or `SIGSTOP`. They block all other signals.
+  - Where the job is a container's first process, its listings of `/proc` leave them out, and `kill` [sends them](containers-job-cannot-kill-a-listed-child.md) no `SIGKILL` or `SIGSTOP`. They block all other signals.
   - Anywhere, `kill(-1, ...)` with one of those two goes to each other process in turn.
   - A subreaper gives up that role for the moment in which the helpers are detached, so they are not its descendants at all.
   - The go-between adopts a helper whose parent is killed. A dead agent's guardian used to fall to the job, whose `wait` then saw it; that is by reading.

@@ -1,5 +1,6 @@
 """Ends its descendants in the way that its argument names, and then reads its heap, also in a forked child."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -37,6 +38,9 @@ if way == "listing":
     kill(by_listing(os.getpid()))
 elif way == "files":
     kill([worker.pid, *by_children_files(os.getpid())])
+elif way == "children":
+    for child in Path(f"/proc/self/task/{os.getpid()}/children").read_text().split():
+        os.kill(int(child), signal.SIGKILL)
 elif way == "step":
     subprocess.run(["sh", "-c", "kill -9 -1"], check=True)
 else:
@@ -49,3 +53,8 @@ try:
     os.wait()
 except ChildProcessError:
     print(heap.count(b"x") >> 20)
+if way == "children":
+    for number in (0, signal.SIGTERM):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(-1, number)
+            sys.exit("another process seems to be left")

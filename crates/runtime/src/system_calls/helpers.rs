@@ -1,7 +1,7 @@
 //! Keeps the job's *helpers*, which are its gatekeeper, agent and guardian, out of the way of a program that ends processes wholesale.
 //!
 //! A signal to all processes spares them. And where the job is a container's first process, they cannot but be its descendants,
-//! so they are *hidden*: `/proc` does not list them, and `kill` does not find them. They block all signals but the two that matter here.
+//! so they are *hidden*: `/proc` does not list them, and `kill` does nothing to them. They block all signals but the two that matter here.
 
 use std::ffi::{CStr, c_int, c_long};
 
@@ -17,6 +17,7 @@ use crate::state::thread::Thread;
 
 /// For `kill`, every process that the caller may signal.
 const ALL_PROCESSES: c_int = -1;
+const MAX_SIGNAL: c_int = 64;
 
 stand_ins! {
     kill c"kill": (target, signal) => serve(&Call::new(libc::SYS_kill, &[target, signal]));
@@ -73,16 +74,20 @@ fn session_of(process: c_int) -> Option<c_int> {
 /// Makes a `kill` that would hit a helper.
 fn serve(call: &Call) -> Option<c_long> {
     let (target, signal) = (call.int(0), call.int(1));
-    if target == 0 || ![libc::SIGKILL, libc::SIGSTOP].contains(&signal) {
-        return None;
-    }
-    let helpers = Helpers::find()?;
+    let helpers = match (target, signal) {
+        (0, _) => return None,
+        (_, libc::SIGKILL | libc::SIGSTOP) => Helpers::find()?,
+        // The signal would do them no harm, but the call must fail if only they are left.
+        (ALL_PROCESSES, 0..=MAX_SIGNAL) => Helpers::hidden()?,
+        _ => return None,
+    };
     if target == ALL_PROCESSES {
         return Helpers::are_confirmed().then(|| signal_all_but(helpers, signal))?.map(returned);
     }
     // A group of helpers has its leader's id.
     let is_hidden = helpers.are_hidden && helpers.include(target.wrapping_abs()) && Helpers::are_confirmed();
-    is_hidden.then(|| returned(Err(libc::ESRCH)))
+    // It succeeds, as the job's file of children names one of them, and a child that has not been reaped can always be signalled.
+    is_hidden.then_some(0)
 }
 
 /// Does what the kernel does for [`ALL_PROCESSES`]. `None` if they cannot be listed.

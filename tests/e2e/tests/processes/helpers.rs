@@ -28,6 +28,11 @@ fn a_containers_first_process_may_end_all_its_descendants() {
 }
 
 #[test]
+fn a_containers_first_process_may_signal_every_child_that_it_is_shown() {
+    assert_cleans_up(r#"exec "$@""#, &["children"]);
+}
+
+#[test]
 fn a_subreaper_may_end_all_its_descendants() {
     assert_cleans_up(r#""$0" "$@"; exit"#, &["listing", "files"]);
 }
