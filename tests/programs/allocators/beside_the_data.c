@@ -6,6 +6,11 @@
 extern char end[];
 
 int main(void) {
+#ifdef LAST_ARRAY
+    // The loop's bound is the address of `end`, which the program does not use.
+    static char last[64] __attribute__((aligned(64)));
+    for (volatile char *byte = last; byte < last + sizeof last; byte++) *byte = 1;
+#endif
 #ifdef FROM_THE_BREAK
     uintptr_t base = (uintptr_t)sbrk(0);
 #else

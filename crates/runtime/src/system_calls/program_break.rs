@@ -11,6 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_gate::Call;
+use object::elf::{FileHeader64, SHT_SYMTAB};
+use object::read::elf::{FileHeader, Sym};
+use object::{LittleEndian, ReadCache};
 
 use crate::allocation::allocators;
 use crate::c_library::caller::{Caller, export_with_caller};
@@ -109,7 +112,21 @@ fn has_known_break(caller: Caller) -> bool {
     const END_OF_FIXED_EXECUTABLES: usize = 1 << 32;
     // SAFETY: with this argument it only reads.
     let is_fixed = || unsafe { libc::personality(0xffff_ffff) } & libc::ADDR_NO_RANDOMIZE != 0;
-    caller.0 < END_OF_FIXED_EXECUTABLES && (is_fixed() || names_end_of_data(caller))
+    caller.0 < END_OF_FIXED_EXECUTABLES && (is_fixed() || names_end_of_data(caller) && has_symbol_end())
+}
+
+/// A linker defines `end` only for a program that uses it. The same address in its code may be just the bound of its last array.
+fn has_symbol_end() -> bool {
+    let search = || {
+        let file = &ReadCache::new(std::fs::File::open("/proc/self/exe").ok()?);
+        let sections = FileHeader64::<LittleEndian>::parse(file).ok()?.sections(LittleEndian, file).ok()?;
+        let symbols = sections.symbols(LittleEndian, file, SHT_SYMTAB).ok()?;
+        let end = Library::executable().end() as u64;
+        let mut at_end = symbols.iter().filter(|symbol| symbol.st_value(LittleEndian) == end);
+        Some(at_end.any(|symbol| symbols.symbol_name(LittleEndian, symbol) == Ok(b"end")))
+    };
+    // A seccomp filter of the program's might forbid the search.
+    !job::are_workers_forbidden() && Thread::current().inside(search) == Some(true)
 }
 
 /// Whether the code around `caller` has the address that the linker calls `end`, as it is or relative to an instruction.

@@ -82,6 +82,15 @@ fn a_program_that_counts_from_the_end_of_its_data_keeps_its_break() {
 }
 
 #[test]
+fn a_loop_over_the_last_global_array_leaves_the_break_far() {
+    let (cluster, folder) = (Cluster::start(3, "256MiB"), farside_e2e::scratch());
+    let source = farside_e2e::root().join("tests/programs/allocators/beside_the_data.c");
+    let (program, flags) = (folder.path().join("program"), ["-no-pie", "-fno-pie", "-DFROM_THE_BREAK", "-DLAST_ARRAY"]);
+    farside_e2e::command("clang-22").args(flags).args(["-O1", "-o"]).args([&program, &source]).success();
+    assert_eq!(cluster.run(&OPTIONS, &program).success(), "42, far\n");
+}
+
+#[test]
 fn a_handle_on_the_c_library_and_a_deep_binding_reach_the_runtime() {
     let (program, plugin) =
         (Program::compile(SOURCE, &[]), Program::compile("allocators/plugin.c", &["-shared", "-fPIC"]));
