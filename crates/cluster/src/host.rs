@@ -85,12 +85,21 @@ pub fn raise_descriptor_limit() -> u64 {
     if raised { wanted } else { current }
 }
 
+fn address_plan() -> Result<farside_cache::AddressPlan, farside_cache::StartError> {
+    let hard_limit = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).maximum).min();
+    hard_limit.map_or(Ok(farside_cache::AddressPlan::UNLIMITED), farside_cache::AddressPlan::under)
+}
+
+/// The most that one process of a job can keep local under this process's hard limits, if that is less than `budget_bytes`.
+pub fn process_bound_below(budget_bytes: u64) -> Option<u64> {
+    Some(address_plan().ok()?.max_budget_bytes as u64).filter(|&bytes| bytes < budget_bytes)
+}
+
 /// Fails if a job that starts here could not reserve far memory's addresses. It would raise its soft limits for that.
 pub fn check_addresses() -> Result<(), farside_cache::StartError> {
     use rustix::mm::{MapFlags, ProtFlags};
     let limits = [Resource::As, Resource::Data].map(|resource| (resource, getrlimit(resource)));
-    let hard_limit = limits.iter().filter_map(|(_, limit)| limit.maximum).min();
-    let plan = hard_limit.map_or(Ok(farside_cache::AddressPlan::UNLIMITED), farside_cache::AddressPlan::under)?;
+    let plan = address_plan()?;
     limits.iter().for_each(|&(resource, limit)| _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit }));
     // The runtime's tables and its own heap take less than the sixteenth.
     let (bytes, flags) = (plan.far.len() / 16 * 17, MapFlags::PRIVATE | MapFlags::NORESERVE);

@@ -122,6 +122,14 @@ pub fn show_age(seconds: u64) -> String {
     format!("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
 }
 
+/// Tells the user of a hard limit's bound on each of a job's processes.
+pub fn explain_process_bound(bytes: u64) -> String {
+    let size = show_size(bytes);
+    format!(
+        "the job's hard `ulimit -v` or `-d` lets each of its processes keep at most {size} local, whatever its budget is"
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -69,6 +69,9 @@ pub fn run(options: &Options) -> Result<()> {
         }
         None => eprintln!("{name} now has {granted} of local memory."),
     }
+    if let Some(bytes) = answer.process_bound_bytes {
+        eprintln!("But {}.", values::explain_process_bound(bytes));
+    }
     Ok(())
 }
 

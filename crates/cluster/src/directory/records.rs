@@ -279,6 +279,9 @@ pub struct BudgetAnswer {
     /// The job is still evicting, and a final answer will replace this one. Later orders wait meanwhile.
     #[serde(default)]
     pub is_pending: bool,
+    /// The most that a hard limit lets each process keep local, if that is less than the job got.
+    #[serde(default)]
+    pub process_bound_bytes: Option<u64>,
 }
 
 /// An operator's order to end a job.

@@ -76,9 +76,13 @@ pub(crate) fn has_ceiling() -> bool {
     PLAN.get().is_some()
 }
 
+pub(crate) fn ceiling_bytes(resource: Resource) -> Option<u64> {
+    SHIFTED.iter().find(|limit| limit.resource == resource)?.ceiling.get().map(|ceiling| ceiling.bytes)
+}
+
 /// Whether the ceiling also counts the addresses that are only reserved.
 pub(crate) fn limits_addresses() -> bool {
-    SHIFTED.iter().any(|limit| limit.resource == RLIMIT_AS && limit.ceiling.get().is_some())
+    ceiling_bytes(RLIMIT_AS).is_some()
 }
 
 /// The lower of the kernel's hard limits for `process`, unless both are lifted or infinite.

@@ -17,6 +17,7 @@ use crate::state::backing::is_far;
 use crate::state::mode::Mode;
 use crate::state::thread::{Thread, profile};
 use crate::system_calls::syscalls::{make, returned};
+use crate::threads::headroom;
 
 /// The kernel says what is wrong with a mapping that is larger.
 const ALL_ADDRESSES_BYTES: usize = 1 << 47;
@@ -133,6 +134,11 @@ pub(crate) unsafe extern "C" fn mmap_for(
     let (is_heap, thread) = (maps_heap(&call) && caller.is_program(), Thread::current());
     if is_heap && thread.maps_for_program() && is_mapping_for_far_memory(bytes, call.int(2)) {
         return returned(thread.inside(|| map_far(&call)));
+    }
+    let is_data = protection & libc::PROT_WRITE != 0 && flags & libc::MAP_SHARED == 0;
+    let adds_much = bytes >= MIN_FAR_BYTES && flags & libc::MAP_FIXED == 0 && caller.is_program();
+    if adds_much && !thread.is_inside() && !headroom::allows(bytes, is_data) {
+        return returned(Err(libc::ENOMEM));
     }
     let is_much = caller.is_program() && maps_much(&call);
     if is_much && flags & libc::MAP_32BIT != 0 {

@@ -2,6 +2,7 @@
 
 pub(crate) mod given_stacks;
 pub(crate) mod halting;
+pub(crate) mod headroom;
 pub(crate) mod ids;
 pub(crate) mod mutexes;
 pub(crate) mod pthread;

@@ -82,6 +82,7 @@ impl Resizer {
             granted_bytes: wanted_bytes,
             ceiling_bytes: order.ceiling_bytes,
             is_pending: true,
+            process_bound_bytes: None,
         };
         let bytes = if wanted_bytes < present_bytes {
             self.listing.edit(|record| record.budget_answers.push(answer));
@@ -94,6 +95,7 @@ impl Resizer {
         self.sizing.growth = Growth::new(bytes, order.ceiling_bytes.or(kept_ceiling_bytes));
         (answer.granted_bytes, answer.ceiling_bytes, answer.is_pending) =
             (bytes, self.sizing.growth.ceiling_bytes(), false);
+        answer.process_bound_bytes = farside_cluster::host::process_bound_below(bytes);
         self.sizing.obeyed.push(answer);
         self.publish();
         self.audience.say(format!("{} has set this job's --local-memory to {}", order.by, show_size(bytes)));

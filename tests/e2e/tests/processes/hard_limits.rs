@@ -57,3 +57,26 @@ fn tuned_loops_are_right_under_a_hard_limit() {
         );
     }
 }
+
+#[test]
+fn a_job_that_is_refused_more_threads_or_mappings_goes_on() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("process/fills_a_limit.c", &[]).stock);
+    for limit in ["ulimit -Ss 8192; ulimit -d 3000000", "ulimit -Ss 8192; ulimit -v 4000000"] {
+        for arguments in [&[][..], &["mappings"]] {
+            assert_eq!(job(&cluster, limit, &program).args(arguments).success(), "filled\n", "{limit} {arguments:?}");
+        }
+    }
+}
+
+#[test]
+fn a_budget_that_a_hard_limit_cuts_short_is_said_to_be() {
+    const WORDS: &str = "keep at most 120.0 MiB local";
+    let cluster = Cluster::start(3, "64MiB");
+    let mut running = job(&cluster, "ulimit -v 2097152", "--name=nightly").arg("cat").start();
+    running.send_line("ready");
+    running.wait_for_output("ready");
+    let answer = |size| cluster.farside(&["budget", "nightly", size]).finish().stderr;
+    assert!(answer("256MiB").contains(WORDS));
+    assert!(!answer("96MiB").contains("at most"));
+    assert!(running.finish().stderr.contains(WORDS));
+}

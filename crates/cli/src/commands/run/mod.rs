@@ -9,6 +9,7 @@ pub mod stats_file;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -192,6 +193,9 @@ pub fn run(options: Options) -> Result<Infallible> {
             || options.local_memory_max.is_none_or(|max| max >= local_memory_bytes),
         "--local-memory-max must not be below --local-memory"
     );
+    if let Some(bytes) = host::process_bound_below(local_memory_bytes) {
+        let _ = writeln!(io::stderr(), "farside: {}", values::explain_process_bound(bytes));
+    }
     let (name, arguments) = options.command.split_first().context("no program was given")?;
     let (program, (runtime_path, runtime)) = (program::find(name)?, program::runtime()?);
     let cluster = options.cluster.cluster()?;

@@ -19,6 +19,7 @@ use libc::{pthread_attr_t, pthread_t};
 
 use crate::c_library::glibc::next;
 use crate::state::mode::Mode;
+use crate::threads::headroom;
 use limits::Limits;
 pub(crate) use limits::{expect_filter, note_limit};
 pub(crate) use room::{Routine, ThreadCall, before_routine};
@@ -151,7 +152,8 @@ pub(crate) unsafe fn create_thread(
         let is_given = low.addr().wrapping_add(bytes) != 0;
         libc::pthread_attr_getstacksize(&raw const larger, &raw mut bytes);
         let larger_sizes = (IS_TUNED.load(Relaxed) && !is_given).then(|| larger_sizes(bytes));
-        let results = larger_sizes.into_iter().flatten().map(|larger_bytes| {
+        let larger_sizes = larger_sizes.into_iter().flatten().filter(|&bytes| headroom::allows(bytes, true));
+        let results = larger_sizes.map(|larger_bytes| {
             libc::pthread_attr_setstacksize(&raw mut larger, larger_bytes);
             room::start_thread(larger_bytes, larger_bytes - bytes, routine, argument, |routine, argument| {
                 create_with(&raw const larger, routine, argument)
@@ -163,6 +165,7 @@ pub(crate) unsafe fn create_thread(
         }
         match result {
             Some(error) => error,
+            None if !headroom::allows(if is_given { 0 } else { bytes }, true) => libc::EAGAIN,
             None if is_given => create(attributes),
             None => room::start_thread(bytes, 0, routine, argument, |routine, argument| {
                 create_with(attributes, routine, argument)
@@ -174,12 +177,17 @@ pub(crate) unsafe fn create_thread(
 /// C's own threads do not pass through `pthread_create`. Their stacks have the default size.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn thrd_create(thread: *mut pthread_t, routine: Routine, argument: *mut c_void) -> c_int {
+    /// `thrd_error`, which glibc gives for `EAGAIN`.
+    const REFUSED: c_int = 2;
     type Create = unsafe extern "C" fn(*mut pthread_t, Routine, *mut c_void) -> c_int;
     // SAFETY: the attributes are ours, and the caller's contract is passed on. Only a jump leads to `routine`, so its result is its own.
     unsafe {
         let (mut attributes, mut bytes) = (std::mem::zeroed(), 0);
         libc::pthread_attr_init(&raw mut attributes);
         libc::pthread_attr_getstacksize(&raw const attributes, &raw mut bytes);
+        if !headroom::allows(bytes, true) {
+            return REFUSED;
+        }
         room::start_thread(bytes, 0, routine, argument, |routine, argument| {
             next!(c"thrd_create" as Create)(thread, routine, argument)
         })
