@@ -95,9 +95,9 @@ fn a_reservation_takes_the_last_room_although_that_is_too_little_for_its_margins
     let cluster = Cluster::start(3, "256MiB");
     let mut first = Ledger::start(&cluster, &[]);
     first.run(&["allocate 16"; 7]);
-    // With its margins it would need 151 MiB on each.
-    let mut second = Ledger::start(&cluster, &["--reserve=120MiB", "--reserve-timeout=60s"]);
-    second.run(&["allocate 16"; 7]);
+    // With its margins it would need more than the 144 MiB that each has left.
+    let mut second = Ledger::start(&cluster, &["--reserve=128MiB", "--reserve-timeout=60s"]);
+    second.run(&["allocate 16"; 8]);
     second.run(&["write", "check"]);
 }
 
@@ -108,5 +108,6 @@ fn a_cluster_that_is_sized_by_the_rule_holds_several_large_reservations_at_once(
     let mut jobs = [(); 2].map(|()| Ledger::start(&cluster, &["--reserve=680MiB", "--reserve-timeout=60s"]));
     for job in &mut jobs {
         job.run(&["allocate 64"; 10]);
+        job.run(&["allocate 40"]);
     }
 }
