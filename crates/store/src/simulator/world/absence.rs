@@ -130,6 +130,7 @@ impl World {
             self.wait_until("a repair", Self::seems_repaired);
             self.wait_for_standbys();
         }
+        self.wait_until_all_are_free_to_stop();
         self.suspend(self.network.now);
         self.settle();
     }
@@ -151,6 +152,7 @@ impl World {
         self.announce();
         self.wait_until("a repair", Self::seems_repaired);
         self.wait_for_standbys();
+        self.wait_until_all_are_free_to_stop();
         self.suspend(self.network.now);
         self.settle();
         self.network.tally
@@ -191,6 +193,7 @@ impl World {
             self.absence().awaits_repair = true;
             self.announce();
             self.wait_until("a repair", Self::seems_repaired);
+            self.wait_until_all_are_free_to_stop();
             self.network.count("rack lost");
         } else {
             self.network.count("woke while its copies were parted");
@@ -496,6 +499,7 @@ impl World {
         }
         self.wait_until("a repair", Self::seems_repaired);
         self.wait_for_standbys();
+        self.wait_until_all_are_free_to_stop();
         self.suspend(self.network.now);
         if !self.absence().has_agent {
             self.network.count("woke with no lender that it knew");
@@ -676,7 +680,7 @@ impl World {
         self.newest_copies().into_values().all(|holders| self.span_two_hosts(holders))
     }
 
-    fn living(&self) -> Vec<usize> {
+    pub(super) fn living(&self) -> Vec<usize> {
         (0..self.lenders.len()).filter(|&index| self.lenders[index].is_alive).collect()
     }
 

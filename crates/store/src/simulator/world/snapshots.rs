@@ -63,25 +63,32 @@ impl World {
         if let Some(snapshot) = snapshot {
             self.resume(index, snapshot);
         }
+        self.wait_until_all_are_free_to_stop();
+        self.suspend(self.network.now);
+        self.work_for(Duration::from_secs(1));
+        self.recover()
+    }
+
+    /// Waits until no living lender has a last copy of the absent job's. Whenever one has none, the others must have all that has completed.
+    pub(super) fn wait_until_all_are_free_to_stop(&mut self) {
         self.wait_until("all lenders to be free to stop", |world| {
+            let living = world.living();
             let stocks = Vec::from_iter(world.lenders.iter().map(|lender| lender.ledger.stock(JOB)));
-            let mut are_all_free = stocks.iter().all(|stock| !stock.is_heard);
-            for own in (0..stocks.len()).filter(|&own| !stocks[own].is_heard) {
-                let others = Vec::from_iter((0..stocks.len()).filter(|&it| it != own).map(|it| &stocks[it]));
+            let mut are_all_free = living.iter().all(|&lender| !stocks[lender].is_heard);
+            for &own in living.iter().filter(|&&own| !stocks[own].is_heard) {
+                let others = Vec::from_iter(living.iter().filter(|&&it| it != own).map(|&it| &stocks[it]));
                 if last_copy_bytes(&stocks[own], &others, |_| true) > 0 {
                     world.network.count("a lender could not stop");
                     are_all_free = false;
                     continue;
                 }
                 for model in world.live_models() {
-                    world.check_hosts(model, &world.models[model].completed, 1, |lender| lender != own);
+                    let is_another = |lender| lender != own && living.contains(&lender);
+                    world.check_hosts(model, &world.models[model].completed, 1, is_another);
                 }
             }
             are_all_free
         });
-        self.suspend(self.network.now);
-        self.work_for(Duration::from_secs(1));
-        self.recover()
     }
 
     fn run_with_a_snapshot(mut self, is_instant: bool) -> Tally {
