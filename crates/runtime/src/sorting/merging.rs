@@ -15,6 +15,8 @@ const MIN_FETCHING_BYTES: usize = LINE_BYTES / 2;
 const BATCHES_IN_BUDGET: usize = 64;
 /// To map this many pages takes a few milliseconds, beside which a round trip costs little.
 const MAX_BATCH_ROWS: usize = 256;
+/// Rows that are no further apart may be part of a sweep.
+const NEAR_BYTES: usize = 4 * PAGE_BYTES;
 /// So many comparisons of a side outlast a miss in the processor's caches.
 const WARMED_ROWS: usize = 8;
 
@@ -101,15 +103,24 @@ impl Sort {
         }
     }
 
-    /// Has the pages of the first few rows mapped, and returns how many rows those are.
+    /// Has the pages of the first few rows mapped if those are scattered, and returns how many rows those are.
     #[inline(never)]
     fn fetch_batch(&self, numbers: &[usize]) -> usize {
         let Some(cache) = self.rows.cache() else { return numbers.len() };
         let most_rows = (cache.budget_bytes() / BATCHES_IN_BUDGET / PAGE_BYTES).clamp(1, MAX_BATCH_ROWS);
         let batch = &numbers[..numbers.len().min(most_rows)];
+        if self.is_sweep(batch) {
+            return batch.len();
+        }
         let starts = batch.iter().map(|&number| self.rows.at(number).addr());
         let ends_too = starts.flat_map(|start| [start, start + self.rows.width - 1]);
         Thread::current().inside(|| cache.require_pages(ends_too));
         batch.len()
+    }
+
+    /// Whether most of these rows lie near the one before. They are then only a few pages, and faults fetch whole lines ahead of them.
+    fn is_sweep(&self, numbers: &[usize]) -> bool {
+        let leaps = numbers.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) * self.rows.width > NEAR_BYTES);
+        leaps.count() < numbers.len() / 4
     }
 }

@@ -178,6 +178,13 @@ fn qsort_of_wide_rows_makes_glibcs_comparisons_without_a_fault_for_each() {
 }
 
 #[test]
+fn qsort_sweeps_wide_rows_that_are_in_order() {
+    let (program, pages) = (Program::compile("sorts/ordered.c", &[]), (128 << 20) / 4096);
+    let stats = counted(&program, &program.stock, "64MiB", &["40"]);
+    assert!(stats.faults + stats.fetch_rounds < pages / 3, "{stats:?}");
+}
+
+#[test]
 fn keys_may_lie_behind_pointers() {
     let (program, case) = (Program::make("tests/programs/sorts", "rust_sorts"), "references");
     let (tuned, arguments) = (program.tune(&[case, "12", "1", KEYS]), [case, &(2 * MIB).to_string(), "1", KEYS]);

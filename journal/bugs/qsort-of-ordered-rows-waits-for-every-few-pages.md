@@ -1,0 +1,11 @@
+# A `qsort` of wide rows that were in order waited for every few pages
+
+**Status:** mended. It was never released.
+
+- **Found by:** a test of [the sort's batches](../qsort-of-wide-rows.md) from outside.
+- **How it showed:** 128 MiB of rows of 40 bytes, in order and in a budget of 64 MiB, took 25,760 waits and 11.0 s, where glibc's sort had taken 1,041 and 2.3.
+- **Cause:** a batch is 256 rows, which are three pages if they are neighbours. As those were mapped before they were touched, no fault handler saw the sweep.
+- **Fix:** a batch is left to the faults if over three quarters of its rows lie near the one before. That case then takes 1,146 waits. Bounding a batch by its pages would still have waited a round trip for each.
+- **Test:** `qsort_sweeps_wide_rows_that_are_in_order`. Its program showed the bug without the fix.
+- **Cost:** one pass over each batch's numbers; not timed.
+- **What is left:** falling input writes two to three times the bytes that glibc's sort does. Input that is in order but for a quarter of its rows still goes in small batches.
