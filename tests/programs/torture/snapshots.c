@@ -363,6 +363,34 @@ CASE(no_room_for_synced_bytes) {
     for (int part = 0; part < 6; part++) CHECK(is_filled(data + part * PART, PART, 100 + part));
 }
 
+// It touches no far memory.
+static size_t resident_bytes(void) {
+    char text[128] = "";
+    int file = open("/proc/self/statm", O_RDONLY);
+    CHECK(read(file, text, sizeof text - 1) > 0 && !close(file));
+    return (size_t)atol(strchr(text, ' ')) * PAGE;
+}
+
+// The changes that had to stay local go once the child has, although the parent only waits.
+CASE(room_returns_to_an_idle_parent) {
+    enum { TABLE = 128 * MIB, BUDGET = 48 * MIB };
+    uint8_t *data = map(TABLE, PROT_READ | PROT_WRITE);
+    fill(data, TABLE, 1);
+    int go[2], ready[2];
+    CHECK(!farside_sync() && !pipe(go) && !pipe(ready));
+    pid_t child = fork();
+    if (!child) _exit(farside_sync() || close(go[1]) || close(ready[1]) || read(go[0], &(char){0}, 1));
+    CHECK(!close(ready[1]) && !read(ready[0], &(char){0}, 1));
+    while (mmap(NULL, 4 * MIB, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED) {}
+    fill(data, TABLE, 2);
+    CHECK(resident_bytes() > BUDGET);
+
+    CHECK(!close(go[1]));
+    await(child);
+    while (resident_bytes() > BUDGET) usleep(10000);
+    CHECK(is_filled(data, TABLE, 2));
+}
+
 CASE(no_room_beside_one_synced_child_of_four) { overwrite_beside_children(1); }
 
 // A bare MREMAP_DONTUNMAP moves an evicted page and leaves zeros, in the children of both kinds of fork. The last three block every signal.

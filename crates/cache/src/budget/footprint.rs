@@ -161,10 +161,10 @@ impl Footprint {
             0 => (String::new(), "move large arrays to the heap"),
             mib => (
                 format!(
-                    "{mib} MiB that are pinned for a device (io_uring_register, direct I/O, RDMA) or hold a robust \
-                     mutex or a futex that is in use, "
+                    "{mib} MiB that are pinned for a device (io_uring_register, direct I/O, RDMA), hold a robust \
+                     mutex or a futex that is in use, or have changed beside a forked child in a full cluster, "
                 ),
-                "pin less",
+                "pin less if it pins any",
             ),
         };
         sys::post(format_args!(

@@ -62,13 +62,18 @@ impl Drop for Wire {
     fn drop(&mut self) {
         let mut line = self.0.line(self.1);
         line.wires -= 1;
-        if line.wires == 0 && std::mem::take(&mut line.is_stuck) {
-            line.requeue(None);
-        }
+        line.unstick_unless_wired();
     }
 }
 
 impl LineGuard<'_> {
+    /// Has eviction try the line again.
+    pub(crate) fn unstick_unless_wired(&mut self) {
+        if self.wires == 0 && std::mem::take(&mut self.is_stuck) {
+            self.requeue(None);
+        }
+    }
+
     /// The clean pages of a split line are normally just dropped, even if a device holds them. With devices about they must prove that
     /// they can move, as dirty ones do.
     pub(crate) fn dirty_pages_that_devices_may_read(&mut self) {

@@ -101,6 +101,11 @@ fn a_parents_changes_stay_local_if_a_synced_childs_old_bytes_have_no_room() {
 }
 
 #[test]
+fn an_idle_parent_evicts_its_local_changes_once_the_room_has_returned() {
+    assert_eq!(run("room_returns_to_an_idle_parent", 192).success(), "ok\n");
+}
+
+#[test]
 fn a_parent_goes_on_without_room_if_only_one_child_of_several_has_synced() {
     assert_eq!(run("no_room_beside_one_synced_child_of_four", 256).success(), "ok\n");
 }

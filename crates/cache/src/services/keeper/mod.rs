@@ -142,6 +142,13 @@ impl Keeper {
         }
         *self.lines.keeper_work.refusal.lock() = None;
         self.probe_at = None;
+        self.unstick_lines();
+    }
+
+    /// Lets the lines be evicted that have stayed for want of room. One that a device holds gets stuck again.
+    fn unstick_lines(&self) {
+        // A line that has just met the refusal is locked, and may not be queued as stuck yet.
+        self.lines.budget.all_lines().into_iter().for_each(|id| self.lines.line(id).unstick_unless_wired());
     }
 
     fn is_being_copied(&self, id: LineId) -> bool {
