@@ -302,6 +302,12 @@ impl Cache {
         self.counters.get(Counter::Faults)
     }
 
+    /// Rises while the program uses memory that is not local, by faults or by requests of its own. What is evicted only to keep to
+    /// the budget does not count.
+    pub fn demand_count(&self) -> u64 {
+        self.fault_count() + self.lanes.program_requests()
+    }
+
     /// What the cache has done so far.
     pub fn stats(&self) -> Stats {
         self.counters.snapshot(&self.store.stats())

@@ -38,7 +38,7 @@ pub struct Claim {
     pub cached_bytes: u64,
     /// The size of its heap.
     pub heap_bytes: u64,
-    /// It has lately allocated, fetched or evicted.
+    /// Its program has lately allocated, or used memory that was not local.
     pub is_busy: bool,
     /// See [`Hunger::is_starved`].
     pub is_starved: bool,

@@ -232,11 +232,6 @@ impl Store {
         lenders.filter(|(_, traffic)| *traffic != Traffic::default()).collect()
     }
 
-    /// See [`Stats::sends`]. It takes no lock.
-    pub fn sends(&self) -> u64 {
-        self.control.shared.sends.load(Ordering::Relaxed)
-    }
-
     /// The counters now.
     pub fn stats(&self) -> Stats {
         let shared = &self.control.shared;
@@ -244,7 +239,7 @@ impl Store {
         Stats {
             fetched_bytes: traffic.iter().map(|lender| lender.fetched_bytes).sum(),
             written_bytes: traffic.iter().map(|lender| lender.written_bytes).sum(),
-            sends: self.sends(),
+            sends: shared.sends.load(Ordering::Relaxed),
             repaired_bytes: tables.repaired_bytes,
             peak_reserved_bytes: tables.peak_reserved_bytes,
             under_replicated_bytes: tables.under_replicated_bytes(),

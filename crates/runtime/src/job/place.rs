@@ -155,7 +155,7 @@ impl Job {
 
 /// Tells the agent how the cache stands, and returns the share that it may use.
 pub(super) fn exchange(standing: Standing) -> Option<Share> {
-    let Job { place: Place { job_state, slot, has_far_children, .. }, cache, store, older, .. } = JOB.get()?;
+    let Job { place: Place { job_state, slot, has_far_children, .. }, cache, older, .. } = JOB.get()?;
     // Such a worker is outside the budget.
     if older.is_some() && !has_far_children {
         return None;
@@ -172,7 +172,7 @@ pub(super) fn exchange(standing: Standing) -> Option<Share> {
     } = standing;
     let inherited_bytes = usize::try_from(slot.inherited_bytes.load(SeqCst)).ok()?;
     slot.is_starved.store(is_starved, SeqCst);
-    let activity = store.sends() + cache.fault_count() + heap_bytes as u64;
+    let activity = cache.demand_count() + heap_bytes as u64;
     slot.activity.store(activity, SeqCst);
     for (figure, bytes) in [
         (&slot.local_bytes, local_bytes.saturating_sub(inherited_bytes)),

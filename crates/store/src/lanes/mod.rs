@@ -251,6 +251,8 @@ pub struct Lane {
     /// It is for the program's threads, not for one of ours.
     is_for_program: bool,
     threads: AtomicUsize,
+    /// How many requests it has ever taken. Only the holder of its lock writes this.
+    all_requests: AtomicU64,
     requests: AtomicUsize,
     /// Those of them that are [held]. They leave room for others.
     held_writes: AtomicUsize,
@@ -466,6 +468,7 @@ impl LaneGuard {
             inner.tokens.push(Token { slot, purpose: None, window_bytes: 0, reply_bytes: 0, held: None, keeper: None });
             inner.tokens.len() - 1
         });
+        lane.all_requests.store(lane.all_requests.load(Relaxed) + 1, Relaxed);
         lane.requests.fetch_add(1, Relaxed);
         if purpose.is_write {
             lane.lanes.job.before_write();
@@ -674,6 +677,11 @@ impl Lanes {
         unsafe { channel.submit(request) };
     }
 
+    /// How many requests the program's own threads have made.
+    pub fn program_requests(&self) -> u64 {
+        self.iter().filter(|lane| lane.is_for_program).map(|lane| lane.all_requests.load(Relaxed)).sum()
+    }
+
     /// Every lane that has been made.
     pub fn iter(&self) -> impl Iterator<Item = &'static Lane> {
         std::iter::successors(self.first.get().copied(), |lane| lane.next.get().copied())
@@ -724,6 +732,7 @@ impl Lanes {
             lanes: self,
             is_for_program,
             threads: AtomicUsize::new(0),
+            all_requests: AtomicU64::new(0),
             requests: AtomicUsize::new(0),
             held_writes: AtomicUsize::new(0),
             writes: AtomicUsize::new(0),

@@ -18,6 +18,7 @@ mod owner;
 mod parents;
 mod readers;
 mod reads;
+mod rereads;
 mod rescue;
 mod snapshot;
 mod userfault;

@@ -88,7 +88,12 @@ impl Guardian {
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let Some(userfault) = &one.userfault else { return Ok(()) };
         self.job_state.windows.activity.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        one.memory.deliver((read.range, bytes), userfault, &mut one.snapshot.borrow_mut(), self.window_bytes())
+        let mut snapshot = one.snapshot.borrow_mut();
+        if !snapshot.has(&read.range) {
+            snapshot.rereads.note_fetch(&read.range, self.window_bounds());
+        }
+        let window_bytes = self.window_bytes(&snapshot);
+        one.memory.deliver((read.range, bytes), userfault, &mut snapshot, window_bytes)
     }
 
     pub(crate) fn begin_sync(&mut self, sync: Sync, mut effort: Effort) {

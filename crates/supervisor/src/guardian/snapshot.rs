@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use rustix::fs::FallocateFlags;
 
 use super::heap::Heap;
+use super::rereads::Rereads;
 
 pub(crate) struct Snapshot {
     heap: Rc<RefCell<Heap>>,
@@ -24,13 +25,14 @@ pub(crate) struct Snapshot {
     present: RangeSet<usize>,
     arrivals: VecDeque<Range<usize>>,
     present_bytes: usize,
+    pub(super) rereads: Rereads,
 }
 
 impl Snapshot {
     pub fn new(heap: Rc<RefCell<Heap>>, fork: u64) -> Self {
-        let (is_described, window, present, arrivals, present_bytes) = Default::default();
+        let (is_described, window, present, arrivals, present_bytes, rereads) = Default::default();
         heap.borrow_mut().add(fork, Vec::new());
-        Self { heap, fork, is_described, window, may_narrow: false, present, arrivals, present_bytes }
+        Self { heap, fork, is_described, window, may_narrow: false, present, arrivals, present_bytes, rereads }
     }
 
     /// Its heap, and which of that one's forks it is.

@@ -105,6 +105,15 @@ fn children_that_read_their_parents_heap_take_their_room_from_its_cache() {
 }
 
 #[test]
+fn children_that_keep_reading_a_part_of_their_parents_heap_come_to_hold_it() {
+    let mut holder = Holder::start(&["--local-memory=288MiB"]);
+    holder.hold("table 400");
+    // This ends only when none of them takes faults any more.
+    holder.hold("rereaders 4");
+    holder.job.finish().success();
+}
+
+#[test]
 fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
     // The workers' copies need as much room again as the table.
     let mut holder = Holder::start_on(Cluster::start(5, "640MiB"), &["--local-memory=720MiB"]);
