@@ -429,6 +429,7 @@ impl Coordinator {
             self.publish_outlook();
         }
         self.has_waited_in_vain &= self.peers.is_cut_off();
+        self.restarts.review(&self.peers);
         self.peers.are_standbys_waived = self.shortfall.is_waived(&self.peers);
         if !self.peers.are_standbys_waived {
             self.set_recalled(false);

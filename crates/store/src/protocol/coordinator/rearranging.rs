@@ -353,9 +353,10 @@ impl Coordinator {
 
     /// False if it must be refused.
     fn await_second_host(&mut self, reservation: &mut Reservation, survey: &Survey) -> bool {
-        let waits = !reservation.is_spare && self.lacks_only_a_host(reservation, survey);
+        let waits =
+            !reservation.is_spare && self.lacks_only_a_host(reservation, survey) && self.prolong_wait(reservation);
         if waits {
-            (reservation.began, self.rearranging.survey_at) = (self.peers.now, self.peers.now + SLOW_PERIOD);
+            self.rearranging.survey_at = self.peers.now + SLOW_PERIOD;
             if !std::mem::replace(&mut reservation.was_told_of, true) {
                 self.events.handle_waiting_allocation(reservation.bytes(), &self.peers);
             }

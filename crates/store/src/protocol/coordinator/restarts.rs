@@ -17,6 +17,7 @@ use farside_wire::{LONGEST_RESTART, LenderId, Member};
 
 use super::Coordinator;
 use super::peers::{Lender, Peers};
+use super::reservation::Reservation;
 
 /// A lender forgets the request at each of its looks, which come about as often.
 const ASKING_PERIOD: Duration = Duration::from_millis(200);
@@ -28,9 +29,17 @@ pub(super) struct Restarts {
     /// The lenders that have left by the agent's word, each with its address and the time until which it is expected back.
     departures: BTreeMap<LenderId, (SocketAddr, Duration)>,
     ask_at: Duration,
+    /// An allocation has waited for the whole of an explicit timeout, so further ones do not wait for the same restart.
+    /// Python answers a refusal with thousands more.
+    was_awaited_in_vain: bool,
 }
 
 impl Restarts {
+    /// Once no lender is expected any more, the next restart is waited for again.
+    pub fn review(&mut self, peers: &Peers) {
+        self.was_awaited_in_vain = self.was_awaited_in_vain && self.expected_lenders(peers) > 0;
+    }
+
     /// The lenders that were told to stop, and have lately left. Some may come twice.
     fn departed<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = (LenderId, SocketAddr)> + 'a {
         let told = self.departures.iter().filter(|(_, (_, until))| peers.now < *until);
@@ -87,9 +96,21 @@ impl Coordinator {
 
     /// Whether fewer than two hosts serve a job that has had far memory, or may have. It then waits for any that may come.
     pub(super) fn awaits_any_host(&self) -> bool {
-        self.peers.awaits_second_host
-            && self.peers.is_cut_off()
-            && (self.is_child || self.view.read().peak_reserved_bytes > 0)
+        self.peers.awaits_second_host && self.has_lost_its_hosts()
+    }
+
+    fn has_lost_its_hosts(&self) -> bool {
+        self.peers.is_cut_off() && (self.is_child || self.view.read().peak_reserved_bytes > 0)
+    }
+
+    /// Whether a `reservation` that waits for lenders may go on with that. Only an explicit timeout ends its wait.
+    pub(super) fn prolong_wait(&mut self, reservation: &mut Reservation) -> bool {
+        if self.peers.awaits_second_host {
+            reservation.began = self.peers.now;
+        } else if self.peers.now - reservation.began >= self.unreachable_timeout {
+            self.restarts.was_awaited_in_vain = true;
+        }
+        !self.restarts.was_awaited_in_vain
     }
 
     /// Whether an allocation for which there is no room waits for the lenders' successors. One that `has_waited` does so until the last is there.
@@ -97,10 +118,10 @@ impl Coordinator {
     /// The loss of a single lender is [made up for](super::shortfall), so a rolling restart puts off no refusal.
     pub(super) fn awaits_restarts(&self, bytes: u64, has_waited: bool) -> bool {
         let peers = &self.peers;
-        if !peers.awaits_second_host {
+        if self.restarts.was_awaited_in_vain {
             return false;
         }
-        if self.awaits_any_host() && peers.iter().any(|(_, lender)| lender.is_stopping()) {
+        if self.has_lost_its_hosts() && peers.iter().any(|(_, lender)| lender.is_stopping()) {
             return true;
         }
         match self.restarts.expected_lenders(peers) {

@@ -234,6 +234,34 @@ fn an_allocation_waits_for_lenders_that_are_within_their_stop_timeout() {
 }
 
 #[test]
+fn an_allocation_waits_for_restarts_until_an_explicit_timeout_and_no_longer() {
+    const TIMEOUT: Duration = Duration::from_secs(40);
+    const SLACK: Duration = Duration::from_secs(5);
+    for (lenders, stopping, slabs) in [(4, 2, 30), (4, 4, 30), (2, 1, 5)] {
+        for do_return in [true, false] {
+            let case = format!("{stopping} of {lenders}, {do_return}");
+            let mut cluster = Cluster::new(0, &Vec::from_iter((0..lenders).map(|host| (host, UNITS))), 1, 2);
+            cluster.configure(|config| Config { unreachable_timeout: TIMEOUT, ..config });
+            (0..50).for_each(|_| cluster.step());
+            assert!(cluster.take(0, &vec![2; slabs]));
+            let stop_deadline = cluster.now + 10 * TIMEOUT;
+            cluster.stop_together(stopping);
+            cluster.ask_for(5);
+            assert!(!cluster.is_answered_within(TIMEOUT - SLACK, stop_deadline), "{case}");
+            if do_return {
+                (0..stopping).for_each(|host| cluster.join(host.to_string(), UNITS));
+            }
+            let rest = if do_return { TIMEOUT } else { 2 * SLACK };
+            assert!(cluster.is_answered_within(rest, stop_deadline), "{case}");
+            assert_eq!(cluster.jobs[0].refusals, u32::from(!do_return), "{case}");
+            // The next is not made to wait all over again.
+            cluster.ask_for(5);
+            assert!(cluster.is_answered_within(SLACK, stop_deadline), "{case}");
+        }
+    }
+}
+
+#[test]
 fn a_new_step_waits_for_lenders_that_have_left_and_only_for_the_rest_of_their_time() {
     const REST: Duration = Duration::from_secs(30);
     for (staying, do_return) in [(2, true), (2, false), (0, true), (0, false)] {
