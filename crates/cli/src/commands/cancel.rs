@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, LEASE_TIME, printable};
-use farside_wire::Secret;
+use farside_wire::{JobId, Secret};
 
 use farside_cluster::cluster::{self, ClusterOptions};
-use farside_cluster::liveness_probe::{Caller, Presence};
+use farside_cluster::liveness_probe::{self, Caller, Presence};
 use farside_cluster::{host, jobs, reruns, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,20 +36,20 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
-    let is_named = |job: &JobRecord| job.name == wanted || job.id.to_string() == wanted;
-    let mut listed = jobs::list_awaiting(is_named, &directory, &secret).map_err(cluster::with_cure)?;
-    // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
-    if options.forget && !listed.lapsed.iter().any(is_named) {
-        listed = jobs::with_dormant(&directory).map_err(cluster::with_cure)?;
-    }
-    let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
-    let mut jobs = jobs::all(listed);
-    jobs.retain(is_named);
-    // A dead job stays listed until its room is needed, and must not get in the way of the next night's of that name.
-    let is_meant = |job: &JobRecord| silent.contains(&job.id) == options.forget;
-    if jobs.iter().any(is_meant) {
-        jobs.retain(is_meant);
-    }
+    let began = Instant::now();
+    let (jobs, silent) = loop {
+        let (jobs, silent) = candidates(options, &directory, &secret)?;
+        // One that only a restored backup has is soon taken off the list.
+        let may_have_gone = |job| liveness_probe::call(job) == Presence::Unknown;
+        if jobs.len() < 2
+            || options.forget
+            || began.elapsed() >= jobs::RELISTING_TIME
+            || !jobs.iter().any(may_have_gone)
+        {
+            break (jobs, silent);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    };
     let job = match &jobs[..] {
         [] => bail!("no job is called {wanted}. `farside status` lists the jobs"),
         [job] => job,
@@ -95,6 +95,30 @@ pub fn run(options: &Options) -> Result<()> {
     );
     eprintln!("{wanted} has left the cluster.");
     Ok(())
+}
+
+/// The jobs that may be meant, and the ids of all that have no lease.
+fn candidates(options: &Options, directory: &Directory, secret: &Secret) -> Result<(Vec<JobRecord>, Vec<JobId>)> {
+    let wanted = printable(&options.job);
+    let is_named = |job: &JobRecord| job.name == wanted || job.id.to_string() == wanted;
+    // After a restore of etcd, the name may be that of an earlier job, which only the backup has.
+    let is_surely_meant = |job: &JobRecord| {
+        is_named(job) && (options.forget || job.name != wanted || liveness_probe::call(job) != Presence::Unknown)
+    };
+    let mut listed = jobs::list_awaiting(is_surely_meant, directory, secret).map_err(cluster::with_cure)?;
+    // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
+    if options.forget && !listed.lapsed.iter().any(is_named) {
+        listed = jobs::with_dormant(directory).map_err(cluster::with_cure)?;
+    }
+    let silent: Vec<_> = listed.lapsed.iter().map(|job| job.id).collect();
+    let mut jobs = jobs::all(listed);
+    jobs.retain(is_named);
+    // A dead job stays listed until its room is needed, and must not get in the way of the next night's of that name.
+    let is_meant = |job: &JobRecord| silent.contains(&job.id) == options.forget;
+    if jobs.iter().any(is_meant) {
+        jobs.retain(is_meant);
+    }
+    Ok((jobs, silent))
 }
 
 /// Waits until the job has ended.

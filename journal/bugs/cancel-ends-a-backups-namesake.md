@@ -1,0 +1,12 @@
+# Just after a restore of etcd, `farside cancel NAME` succeeded on the backup's namesake
+
+**Status:** mended.
+
+- **Found by:** a test from outside.
+- **How it showed:** the backup was taken while last night's `nightly` ran. Within a second of the restore, `farside cancel nightly` said that it had left the cluster, and tonight's ran on.
+- **Cause:** the [wait for missing entries](cancel-misses-a-job-after-a-restore.md) ended at any entry of that name. The lenders then wrote the old job's notice of exit again, which passed for success.
+- **Fix:** a name ends that wait only if the job's agent is found at its port. That alone gave "several jobs are called nightly" in the test, as the new entry came before the old one's notice.
+  So while several match and one's agent is not found, it lists again for up to 15 s. It never chooses among them by that sign: a firewall can hide a live agent.
+- **Not chosen:** to ask every lender before each cancellation by name. One silent lender would cost each 3 s.
+- **Test:** `a_cancellation_passes_over_a_namesake_that_only_the_backup_has`.
+- **Cost:** one call to the job's agent, which takes 3 s if that is suspended or its packets are dropped. If it is not found, one question to each lender.
