@@ -104,7 +104,7 @@ impl HolderKeeper {
         }
         let revenants = Vec::from_iter(parse(entries).into_keys().filter(|&lender| has_left_empty(lender)));
         if !revenants.is_empty() {
-            let roster = LenderLists::parse(entries).roster;
+            let roster = Lenders::parse(entries).roster;
             self.restoring = Some(self.runtime.spawn(remove_again(self.connection.clone(), mirror, revenants, roster)));
             return;
         }
@@ -135,8 +135,15 @@ pub(crate) async fn strike_off(client: &mut Client, secret: &Secret, lender: Len
         .await
 }
 
+/// Notes that a lender has left in good order, and so may only be restarting.
+pub(crate) async fn note_departure(client: &mut Client, secret: &Secret, record: &LenderRecord) -> Result<(), Error> {
+    const RESTARTING_TIME: Duration = Duration::from_secs(600);
+    let key = format!("{}{}", records::DEPARTED, record.member.address);
+    access::put(client, secret, &key, &records::encode(record), Some(RESTARTING_TIME)).await
+}
+
 /// Does for lenders that have left what each did itself. What fails is tried again by the next call of [`HolderKeeper::keep`].
-async fn remove_again(connection: Connection, mirror: Mirror, mut lenders: Vec<LenderId>, roster: Vec<Member>) {
+async fn remove_again(connection: Connection, mirror: Mirror, mut lenders: Vec<LenderId>, roster: Vec<LenderRecord>) {
     // Each lender goes through them in an order of its own, so that they share the writes.
     fastrand::shuffle(&mut lenders);
     for lender in lenders {
@@ -146,9 +153,10 @@ async fn remove_again(connection: Connection, mirror: Mirror, mut lenders: Vec<L
             continue;
         }
         let Ok(mut client) = connection.client().await else { return };
-        let listed = roster.iter().find(|member| member.id == lender);
-        if let Some(member) = listed
-            && connection.bounded(unlist(&mut client, &connection.secret, member)).await.is_err()
+        let listed = roster.iter().find(|record| record.member.id == lender);
+        if let Some(record) = listed
+            && (connection.bounded(note_departure(&mut client, &connection.secret, record)).await.is_err()
+                || connection.bounded(unlist(&mut client, &connection.secret, &record.member)).await.is_err())
         {
             return;
         }

@@ -138,9 +138,9 @@ impl Directory {
 
     /// Adds one to those.
     pub fn note_departure(&self, record: &LenderRecord) -> Result<(), Error> {
-        const RESTARTING_TIME: Duration = Duration::from_secs(600);
-        let key = format!("{}{}", records::DEPARTED, record.member.address);
-        self.put(&key, &records::encode(record), Some(RESTARTING_TIME))
+        self.wait_for(
+            self.connection.call(async |client| holders::note_departure(client, &self.connection.secret, record).await),
+        )
     }
 
     /// Tells the running jobs that a lender [has stopped](MemberWatch::has_stopped), and not crashed.

@@ -216,11 +216,32 @@ fn a_restored_etcd_does_not_bring_back_lenders_that_have_left_in_good_order() {
                 && !listed.any(|id| gone.contains(id))
         })
     });
+    // It may only be restarting, so a job that needs it is worth a retry.
+    assert!(directory.departed().unwrap().iter().any(|record| record.member.address == cluster.address(1)));
 }
 
 #[test]
 fn a_cancellation_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
     let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    let job = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
+    proxy.set_cut(true);
+    restart_etcd_after(&mut cluster, RESTORE);
+    let cancel = cluster.farside(&["cancel", "nightly"]).start();
+    std::thread::sleep(Duration::from_secs(1));
+    proxy.set_cut(false);
+    cancel.finish().success();
+    wait_until("the job's end", || !job.process.is_running());
+}
+
+#[test]
+fn a_cancellation_passes_over_a_namesake_that_only_the_backup_has() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    let last_nights = Ledger::filled(&cluster, &["--name=nightly"]);
+    // This etcd does not sync its log.
+    std::thread::sleep(Duration::from_secs(1));
+    restart_etcd_after(&mut cluster, "rm -r backup && cp -r etcd backup");
+    cluster.farside(&["cancel", "nightly"]).success();
+    wait_until("the first job's end", || !last_nights.process.is_running());
     let job = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
     proxy.set_cut(true);
     restart_etcd_after(&mut cluster, RESTORE);
