@@ -154,12 +154,17 @@ impl Tune {
         let request = self.request()?;
         // Libraries that are tuned in place, and kept files, lie outside the folder.
         let writes_elsewhere = !self.libraries.is_empty() || self.keep.is_some();
-        if !writes_elsewhere && packages.inputs(&request)?.is_some_and(|inputs| overlay.is_tuned_from(inputs)) {
-            let folder = folder.display();
-            return Ok(format!("{folder} is up to date. To tune it all the same, delete {folder}/tuned/stamp\n"));
+        let is_current = |inputs: Option<u64>| !writes_elsewhere && inputs.is_some_and(|it| overlay.is_tuned_from(it));
+        let current = format!("{0} is up to date. To tune it all the same, delete {0}/tuned/stamp\n", folder.display());
+        if is_current(packages.inputs(&request)?) {
+            return Ok(current);
         }
 
         let packages = packages.build(&progress)?;
+        // A package that could not be built last time may have failed again.
+        if is_current(packages.inputs(&request)?) {
+            return Ok(current);
+        }
         let inputs = packages.inputs(&request)?.unwrap_or_default();
         let (libraries, _turns) = Program::find_libraries(&[&packages.libraries[..], &self.libraries].concat())?;
         let workload = workload.with_packages(overlay.draft_path()?, packages.trainings());

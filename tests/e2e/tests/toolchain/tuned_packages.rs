@@ -109,6 +109,25 @@ fn a_folder_stays_up_to_date_without_the_cache_of_builds() {
 }
 
 #[test]
+fn a_folder_stays_up_to_date_beside_a_package_that_cannot_be_built() {
+    let user = User::new();
+    // It passes for scipy's published wheel, and the index lacks its source.
+    let use_a_second_package = r#"
+        site=$(echo $PWD/environment/lib/*/site-packages); info=$site/scipy-1.17.1.dist-info; mkdir $site/scipy $info
+        echo 'int rate;' | clang-22 -xc - -shared -o $site/scipy/_sparsetools.so
+        printf 'Metadata-Version: 2.1\nName: scipy\nVersion: 1.17.1\n' > $info/METADATA
+        echo 'Tag: py3-none-manylinux1_x86_64' > $info/WHEEL
+        echo 'scipy/_sparsetools.so,,' > $info/RECORD
+        sed -i "1i import ctypes; ctypes.CDLL('$site/scipy/_sparsetools.so')" source/job.py"#;
+    user.shell(use_a_second_package).success();
+    for outcome in ["Tuned farside_test_lookup 1 into", "is up to date"] {
+        let tuning = user.shell(TUNE).finish();
+        assert!(tuning.stderr.contains("scipy 1.17.1 is left as it is"), "{}", tuning.stderr);
+        assert!(tuning.success().contains(outcome), "{outcome}");
+    }
+}
+
+#[test]
 fn a_package_whose_build_cannot_be_repeated_is_left_alone() {
     let user = User::new();
     // The installed build has a setting that its source does not know of.
