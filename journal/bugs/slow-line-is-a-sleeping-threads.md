@@ -21,6 +21,6 @@ To prefer the main thread was not enough: it may be the one that sleeps, and Duc
 
 **Cost.** The agent reads one more small file for each Python thread at each look, if there are several. The job does nothing more.
 
-**What is left.** An older thread that waits on a bare lock, straight from the script, looks like the caller of a library that has no Python frames.
+**What is left.** An older thread that waits on a bare lock, straight from the script, looks like the caller of a library that has no Python frames, [if that caller only waits too](slow-line-is-an-older-thread-waiting-on-a-lock.md).
 
 **At 902e5cdf.** Not tried.

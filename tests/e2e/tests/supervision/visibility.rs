@@ -83,12 +83,21 @@ fn python_is_named_by_the_line_of_the_script_and_the_function_that_it_calls() {
 
 #[test]
 fn a_librarys_threads_are_charged_to_the_python_thread_that_called_it_and_not_to_a_sleeping_one() {
+    blames_the_caller_in("delegating.py");
+}
+
+#[test]
+fn a_librarys_threads_are_charged_to_a_python_thread_that_runs_and_not_to_an_older_one_that_waits_on_a_lock() {
+    blames_the_caller_in("delegating_busily.py");
+}
+
+fn blames_the_caller_in(name: &str) {
     let (cluster, folder) = (Cluster::start(2, "512MiB"), scratch());
-    let (script, file) = (root().join("tests/programs/delegating.py"), folder.path().join("run.json"));
+    let (script, file) = (root().join("tests/programs").join(name), folder.path().join("run.json"));
     let line = 1 + std::fs::read_to_string(&script).unwrap().lines().position(|it| it.ends_with("to blame")).unwrap();
     let job = start(&cluster, Path::new("/usr/bin/python3"), &file, &[script.to_str().unwrap()]);
     wait_for_stats(&job, &file, |stats| {
-        let is_blamed = |worst: &farside_launch::LineStats| worst.site == format!("delegating.py:{line}");
+        let is_blamed = |worst: &farside_launch::LineStats| worst.site == format!("{name}:{line}");
         stats.fetched_bytes > 512 << 20 && stats.lines.first().is_some_and(is_blamed)
     });
 }

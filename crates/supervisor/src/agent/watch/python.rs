@@ -62,8 +62,10 @@ struct Seen {
 /// What a thread is doing. The earlier that is listed, the likelier it is that a library's threads are working for it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Occupation {
-    /// It runs, or waits in a call by the script or by a package.
+    /// It runs, or waits for memory or a disk, in the script or in a package.
     Calling,
+    /// It waits there on a lock, which may be a library's or one of Python's.
+    Blocked,
     /// It is in the standard library, as a pool's idle thread is.
     InStandardLibrary,
     /// It waits for a time, a descriptor, a signal or a child.
@@ -156,12 +158,15 @@ fn look(spy: &mut PythonSpy) -> Option<Look> {
     let see = |trace: &StackTrace| {
         let (file, id) = (&trace.frames.first()?.filename, trace.os_thread_id);
         let package = package_of(file).map(str::to_owned);
+        let call = id.filter(|_| traces.len() > 1).and_then(|id| system_call(trace.pid, id));
         let occupation = if file.ends_with("/threading.py") {
             Occupation::Joining
-        } else if traces.len() > 1 && id.is_some_and(|id| is_asleep(trace.pid, id)) {
+        } else if call.is_some_and(|call| SLEEPS.contains(&call)) {
             Occupation::Asleep
         } else if package.is_none() && is_installed(file) {
             Occupation::InStandardLibrary
+        } else if call == Some(libc::SYS_futex) {
+            Occupation::Blocked
         } else {
             Occupation::Calling
         };
@@ -173,9 +178,10 @@ fn look(spy: &mut PythonSpy) -> Option<Look> {
     Some(Look { at_ns: Sample::now_ns(), threads })
 }
 
-fn is_asleep(pid: i32, thread: u64) -> bool {
-    let line = std::fs::read_to_string(format!("/proc/{pid}/task/{thread}/syscall")).unwrap_or_default();
-    line.split(' ').next().and_then(|number| number.parse().ok()).is_some_and(|number| SLEEPS.contains(&number))
+/// The one that a thread waits in.
+fn system_call(pid: i32, thread: u64) -> Option<libc::c_long> {
+    let line = std::fs::read_to_string(format!("/proc/{pid}/task/{thread}/syscall")).ok()?;
+    line.split(' ').next()?.parse().ok()
 }
 
 /// The package that a module or a library was installed with. A wheel may bundle libraries in `NAME.libs`.
