@@ -63,9 +63,10 @@ impl Needs {
         meant_bytes.max(held_bytes).min(point.budget_bytes)
     }
 
-    /// Whether the job is large enough to stand for a larger one.
+    /// Whether the job is large enough to stand for a larger one. Data that fits in the workers' allowance may stay local in every budget.
     pub fn is_telling(self) -> bool {
-        self.data_bytes + self.input_bytes >= TELLING_BYTES.max(4 * self.code_bytes)
+        self.data_bytes + self.input_bytes
+            >= TELLING_BYTES.max(4 * self.code_bytes).max((self.processes - 1) * WORKER_BYTES)
     }
 
     pub fn local_percent(self, budget_bytes: u64) -> f64 {

@@ -211,6 +211,14 @@ mod tests {
     }
 
     #[test]
+    fn a_pool_whose_data_fits_in_its_workers_allowance_is_named_no_figure() {
+        let of_a_pool =
+            |data_mib: u64| said(8.0, Needs { data_bytes: data_mib << 20, processes: 17, ..NEEDS }, POINT, 1);
+        assert!(of_a_pool(400).contains("cannot tell"));
+        assert!(of_a_pool(1000).contains("It should end"));
+    }
+
+    #[test]
     fn the_lenders_admit_the_reservation_however_many_they_are() {
         let hosts = Vec::from_iter((0..40).map(|host| host.to_string()));
         for count in 2..hosts.len() {
