@@ -353,8 +353,9 @@ impl Coordinator {
 
     /// False if it must be refused.
     fn await_second_host(&mut self, reservation: &mut Reservation, survey: &Survey) -> bool {
-        let waits =
-            !reservation.is_spare && self.lacks_only_a_host(reservation, survey) && self.prolong_wait(reservation);
+        let waits = !reservation.is_spare
+            && self.lacks_only_a_host(reservation, survey)
+            && self.prolong_wait(&mut reservation.began);
         if waits {
             self.rearranging.survey_at = self.peers.now + SLOW_PERIOD;
             if !std::mem::replace(&mut reservation.was_told_of, true) {

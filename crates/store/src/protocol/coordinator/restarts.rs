@@ -17,7 +17,6 @@ use farside_wire::{LONGEST_RESTART, LenderId, Member};
 
 use super::Coordinator;
 use super::peers::{Lender, Peers};
-use super::reservation::Reservation;
 
 /// A lender forgets the request at each of its looks, which come about as often.
 const ASKING_PERIOD: Duration = Duration::from_millis(200);
@@ -103,11 +102,11 @@ impl Coordinator {
         self.peers.is_cut_off() && (self.is_child || self.view.read().peak_reserved_bytes > 0)
     }
 
-    /// Whether a `reservation` that waits for lenders may go on with that. Only an explicit timeout ends its wait.
-    pub(super) fn prolong_wait(&mut self, reservation: &mut Reservation) -> bool {
+    /// Whether an allocation that `began` then may go on waiting for lenders. Only an explicit timeout ends its wait.
+    pub(super) fn prolong_wait(&mut self, began: &mut Duration) -> bool {
         if self.peers.awaits_second_host {
-            reservation.began = self.peers.now;
-        } else if self.peers.now - reservation.began >= self.unreachable_timeout {
+            *began = self.peers.now;
+        } else if self.peers.now - *began >= self.unreachable_timeout {
             self.restarts.was_awaited_in_vain = true;
         }
         !self.restarts.was_awaited_in_vain
