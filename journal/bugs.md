@@ -12,9 +12,13 @@ Mended, wholly or in part:
 
 - [A Go program behind a wrapper script lost its far memory](bugs/go-program-behind-a-wrapper-script-is-local.md)
 - [A PHP script with 400 MiB of strings took 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
+- [A `qsort` of wide rows that were in order waited for every few pages](bugs/qsort-of-ordered-rows-waits-for-every-few-pages.md)
 - [A background thread gave the runtime its priority](bugs/low-priority-thread-gives-the-runtime-its-priority.md)
 - [A child that grew after all keys of threads were taken ended the job](bugs/worker-without-a-free-key-ends-the-job.md)
 - [A cluster that was sized by the rule refused its job's reservation](bugs/sized-cluster-refuses-a-reservation.md)
+- [A container that ended with `unshare` left its memory](bugs/container-that-ends-with-unshare-leaves-its-memory.md)
+- [A container's first process was shown a child that `kill` then denied](bugs/containers-job-cannot-kill-a-listed-child.md)
+- [A crash reporter took away all of a tuned job's buffers](bugs/crash-reporter-takes-all-buffers.md)
 - [A daemon with threads stayed local after `setuid`](bugs/daemon-with-threads-stays-local-after-setuid.md)
 - [A dead job that no command listed filled its owner's quota](bugs/unlisted-dead-job-fills-its-owners-quota.md)
 - [A dead job's rerun waited for the end of a rolling restart](bugs/rerun-waits-out-a-rolling-restart.md)
@@ -22,8 +26,13 @@ Mended, wholly or in part:
 - [A forgotten job ran beside its rerun while etcd was down](bugs/forgotten-job-runs-beside-its-rerun-without-etcd.md)
 - [A forked child's sync failed while a slow repair was moving](bugs/childs-sync-fails-during-a-slow-repair.md)
 - [A forked child's sync fails during a moving repair, if its target has had the slabs before](bugs/childs-sync-fails-at-a-second-repair-to-one-lender.md)
+- [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
+- [A handler that passed for a crash reporter handed on to code that saved old values](bugs/reporter-hands-on-to-a-handler-that-saves-old-values.md)
+- [A healthy lender is named slow during a repair](bugs/source-of-a-repair-is-named-slow.md)
 - [A job could crash a supported kernel](bugs/old-kernels-can-crash-in-a-move.md)
 - [A job ended if its children's snapshot took over two minutes to become local](bugs/slow-rescue-ends-the-job.md)
+- [A job in the queue ended with 78 while a rack rebooted](bugs/queued-job-ends-with-78-during-a-reboot.md)
+- [A job on a congested link was ended as unreachable, seconds after its data had moved](bugs/job-on-a-congested-link-is-ended-as-unreachable.md)
 - [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
 - [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
@@ -31,40 +40,64 @@ Mended, wholly or in part:
 - [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
 - [A job that woke in an outage of etcd was ended, although its data was safe](bugs/woken-job-is-ended-in-an-outage-of-etcd.md)
 - [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
+- [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
 - [A job's core dump held the keys of its TLS connections](bugs/tls-keys-in-core-dumps.md)
 - [A job's writes waited for ever when all lenders were restarted during a repair](bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair.md)
 - [A late start took a step's closed standard descriptors](bugs/late-start-takes-a-closed-standard-descriptor.md)
 - [A lender in a container lost a `SIGTERM` that came before it had joined](bugs/starting-lender-misses-sigterm.md)
 - [A lender that was resumed from a snapshot was believed](bugs/lender-resumed-from-a-snapshot-is-believed.md)
 - [A linked library's `closefrom` and `daemon` were skipped](bugs/linked-wrappers-of-closefrom-and-daemon-are-skipped.md)
+- [A local step with threads aborted if a timer fired while it changed its user](bugs/change-of-user-aborts-under-a-timer.md)
 - [A long sweep never left page faults, and was never recorded there](bugs/long-sweep-never-leaves-page-faults.md)
+- [A loop over the last global array made the `sbrk` heap local](bugs/last-global-array-keeps-the-break-local.md)
+- [A parent's changes stayed local after the room had returned](bugs/changes-stay-local-after-the-room-has-returned.md)
+- [A parent's store ended the job in a full cluster, once its child had synced](bugs/synced-snapshot-without-room-ends-the-job.md)
+- [A plan decides whether a forked worker's sync is refused](bugs/workers-sync-is-refused-because-of-a-plan.md)
+- [A pool that looks things up in its parent's table took 25 times as long](bugs/idle-parent-keeps-its-readers-windows-small.md)
+- [A pool's rehearsal that never paged forecast a job that did](bugs/forecast-of-a-pool-that-never-paged.md)
 - [A program that called `dlopen` was refused, although it did not use `$ORIGIN`](bugs/dlopen-without-origin-is-refused.md)
 - [A program that counted its threads found the runtime's](bugs/rust-program-loses-its-time-zone.md)
+- [A program that named `sbrk`'s memory by 32-bit offsets from its data died of SIGSEGV](bugs/break-is-not-beside-the-data.md)
 - [A program that was tuned into another folder loaded other libraries](bugs/tuned-program-in-another-folder-loads-another-library.md)
 - [A program that was tuned into its install folder needed the build folder](bugs/tuned-program-needs-the-build-folder.md)
 - [A program with "san" in a name ran locally](bugs/wrapped-program-with-san-in-a-name-is-local.md)
 - [A rack's loss that `status` called survivable stopped writes for good](bugs/survivable-loss-stops-writes.md)
+- [A recursion through a stream's own buffer overflowed its stack once tuned](bugs/recursion-through-a-stream-overflows.md)
+- [A repair goes on after its lender has returned](bugs/repair-goes-on-after-its-lender-has-returned.md)
 - [A rerun never ended a running job whose agent was stopped](bugs/rerun-never-ends-a-running-job-whose-agent-is-stopped.md)
 - [A rerun that waited for a suspended job held up the whole queue](bugs/stuck-rerun-holds-up-every-owners-queue.md)
 - [A rerun waited for ever because of lenders that had left in good order](bugs/rerun-waits-for-ever-for-retired-witnesses.md)
 - [A running job gave up parting its copies for good](bugs/parting-is-given-up-for-good.md)
 - [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
+- [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
 - [A small `RUST_MIN_STACK` killed the job's agent](bugs/rust-min-stack-kills-the-agent.md)
+- [A step or worker that began during a restart of several lenders was refused at once](bugs/new-step-is-refused-while-lenders-restart.md)
 - [A step whose sanitizer was preloaded was refused](bugs/step-with-a-preloaded-sanitizer-is-refused.md)
 - [A step's mapping with `MAP_32BIT` escaped the budget](bugs/steps-low-mapping-escapes-the-budget.md)
 - [A stopping lender left with the last good copy, beside one from a snapshot](bugs/stopping-lender-counts-on-a-resumed-copy.md)
 - [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
+- [A suspended job's finding kept a sound lender out of use for good](bugs/suspended-job-keeps-a-lender-slow-for-good.md)
+- [A suspended profiler was killed, though it waited for nothing](bugs/suspended-profiler-is-killed.md)
+- [A tuned group-by sweeps a wide table once for each of its columns](bugs/tuned-group-by-sweeps-once-for-each-column.md)
 - [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
+- [A tuned loop that read into a far record by `sscanf` was slower than an untuned one](bugs/sscanf-into-a-far-record-crawls.md)
 - [A tuned loop that reads `in >> key >> comma >> value` waits for the lenders at every row](bugs/tuned-csv-loops-are-not-foreseen.md)
 - [A tuned stable sort gave another order if its comparator read beyond an element](bugs/tuned-stable-sort-differs-with-full-text-fields.md)
 - [A wide read of a job's own `status` crashed it](bugs/wide-read-of-own-status-crashes.md)
+- [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
+- [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
 - [After `farside status`, a rerun ran beside a job that was cut off](bugs/status-unlists-a-cut-off-job-so-two-runs-publish.md)
 - [After a reboot, a rerun waited for ever on the very machine](bugs/rerun-waits-for-ever-after-its-machine-has-rebooted.md)
 - [After a restart of all lenders the turns stopped at the second successor](bugs/lenders-turns-stop-after-two-successors.md)
+- [After a restore of etcd, lenders that had left in good order counted as lost hosts](bugs/restored-backup-puts-safe-data-in-doubt.md)
 - [After a restore of etcd, the rerun of a job that had ended waited for an operator](bugs/restored-backup-blocks-the-rerun-of-an-ended-job.md)
 - [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
+- [After pauses, caretakers piled a suspended job's copies on the same lenders](bugs/caretakers-pile-copies-on-the-same-lenders.md)
 - [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
+- [Among three lenders, a slow one is never named or left](bugs/slow-lender-is-never-left-among-three.md)
+- [An allocation gave up on restarting lenders before their `--stop-timeout`](bugs/allocation-gives-up-before-the-stop-timeout.md)
 - [An allocation that waited for the lenders' restart was refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
+- [An allocation waited on and on beside slow lenders that kept pausing](bugs/allocation-waits-on-beside-lenders-that-keep-pausing.md)
 - [An allocation waited without end for lenders that were stopped for good](bugs/allocation-waits-for-lenders-that-never-return.md)
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
 - [An eviction storm on full links collapsed](bugs/write-storm-on-full-links-collapses.md)
@@ -72,19 +105,31 @@ Mended, wholly or in part:
 - [An outage of 14 s ended a job that was waiting for a second host](bugs/short-outage-ends-a-job-that-waits-for-a-second-host.md)
 - [An upgrade waited for ever for a dead job's copies](bugs/upgrade-waits-for-a-dead-jobs-copies.md)
 - [Another server at a dead agent's port kept the job alive](bugs/server-at-a-dead-agents-port-keeps-the-job-alive.md)
+- [As a container's first process, a job that cleaned up its children ended with status 75](bugs/ending-its-children-ends-a-job-in-a-container.md)
 - [Batches ahead vouched for a wrong guess](bugs/batches-ahead-vouch-for-a-wrong-guess.md)
 - [Calls to hung lenders used up an agent's port](bugs/hung-lender-fills-the-agents-bridges.md)
 - [Chromium crashed in a job](bugs/chromium-crashes-as-a-step.md)
 - [Containers with boot ids of their own passed for machines](bugs/mounted-boot-ids-pass-for-machines.md)
 - [Each step used 92 process ids](bugs/steps-wrap-the-process-ids.md)
 - [Every small step took ten times as long](bugs/every-small-step-takes-ten-times-as-long.md)
+- [If etcd was restored while lenders rebooted, a job that needed them was refused with 78](bugs/restore-during-a-reboot-refuses-for-good.md)
 - [In a worker, a page that was unmapped beside a locked robust mutex read as zeros](bugs/unmapped-page-beside-a-robust-mutex-reads-as-zeros.md)
+- [In an outage, a child's first sync ended the job](bugs/childs-first-sync-ends-the-job-in-an-outage.md)
 - [In unequal racks, one crashed lender made a dead job's rerun wait for an operator](bugs/one-crashed-lender-blocks-a-rerun-in-unequal-racks.md)
+- [Just after a restore of etcd, `farside cancel NAME` succeeded on the backup's namesake](bugs/cancel-ends-a-backups-namesake.md)
+- [Just after a restore of etcd, `farside cancel` did not know a running job](bugs/cancel-misses-a-job-after-a-restore.md)
 - [Lenders announced the exit of a job that still ran](bugs/lenders-end-a-launchers-job-behind-a-firewall.md)
 - [Lowering the budget drove a loop off a good plan, and it stayed off](bugs/lowered-budget-drives-a-loop-off-its-plan.md)
 - [Moves put both copies of a slab in one rack](bugs/moves-join-copies-in-one-rack.md)
 - [Near a full cluster, tuned pandas crashed or was refused where the wheel answered](bugs/tuned-pandas-segfaults-near-a-full-cluster.md)
+- [No job started under a hard `ulimit -v`](bugs/no-job-starts-under-a-hard-limit.md)
+- [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
+- [Once one of three racks was gone, a job that was cut off from etcd never replaced a witness](bugs/retired-rack-freezes-a-cut-off-jobs-witnesses.md)
+- [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
+- [One package that could not be built made every `farside tune --packages` start over](bugs/one-unbuildable-package-makes-every-tuning-start-over.md)
 - [One slow witness made a job stand still](bugs/one-slow-witness-makes-a-job-stand-still.md)
+- [Pinned memory beyond the budget ended the job](bugs/pinned-memory-ends-the-job.md)
+- [Plain pools of forked children exceeded their budget](bugs/plain-pools-exceed-their-budget.md)
 - [Small steps used up the limit on processes](bugs/small-steps-use-up-the-limit-on-processes.md)
 - [The checker's proxy jammed on crowded cores, and failed three clusters at once](bugs/checkers-proxy-jams.md)
 - [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
@@ -95,10 +140,13 @@ Mended, wholly or in part:
 - [The last command ignored `FARSIDE_CHILDREN=local`](bugs/last-command-ignores-farside-children-local.md)
 - [The last command of `bash -c` ended the job](bugs/last-command-of-bash-c-ends-the-job.md)
 - [The lenders that `farside rehearse --scale` names refuse the `--reserve` that it names](bugs/forecast-lenders-refuse-its-reservation.md)
+- [The link that `farside rehearse --scale` names leaves out all writes](bugs/forecast-link-ignores-writes.md)
 - [The loss of a rack that was said to be survived stopped the job](bugs/rack-said-to-be-survived-stops-the-job.md)
 - [The manifests and guides did not fit etcd and Kubernetes](bugs/manifests-and-guides-mismatch-etcd-and-kubernetes.md)
 - [The program that a forked child became could not load the C library, fork or set its user](bugs/forked-childs-exec-is-refused.md)
 - [The refusal of an unseen handler hung until the agent killed the job](bugs/refusal-of-an-unseen-handler-hangs.md)
+- [The slow line was that of an older Python thread which waited on a lock](bugs/slow-line-is-an-older-thread-waiting-on-a-lock.md)
+- [Tuned pandas thrashes on skewed keys, as its sample takes their table for small](bugs/tuned-pandas-thrashes-on-skewed-keys.md)
 - [Tuned pandas' `unique` returned items of another class](bugs/tuned-unique-returns-another-class.md)
 - [Two loops that take turns free each other's buffers at every turn](bugs/loops-that-take-turns-free-each-others-buffers.md)
 - [Two lost packets lost a living lender, and one failed a pull](bugs/lost-packets-pass-for-failures.md)
@@ -106,44 +154,32 @@ Mended, wholly or in part:
 - [Under TLS, a job that wrote much kept breaking its own connections](bugs/tls-job-breaks-its-own-connections.md)
 - [Under TLS, the end of a pull waited for its whole timeout](bugs/tls-read-waits-while-it-holds-bytes.md)
 - [Under `-flto`, an installed archive's bitcode was compiled unchecked, and not tuned](bugs/installed-bitcode-is-trusted.md)
+- [Under `farside playground --`, one Ctrl-C reached the job twice](bugs/playground-doubles-ctrl-c.md)
+- [Under a hard limit, threads that used up their eighth ended the job](bugs/hard-limit-leaves-threads-and-files-an-eighth.md)
 - [Under a tracer, a step's bare mapping stayed local](bugs/traced-steps-bare-mapping-stays-local.md)
+- [Warnings gave remedies that did not apply](bugs/remedy-does-not-apply.md)
+- [Where lenders could not call each other, a suspended job's copies filled the cluster](bugs/suspended-job-fills-a-cluster-whose-lenders-are-apart.md)
+- [With an explicit `--unreachable-timeout`, an allocation did not wait for restarting lenders](bugs/explicit-timeout-refuses-during-a-restart.md)
 - [With one kind of NaN, a negated product gave it the other sign](bugs/lone-nan-changes-sign-in-a-negated-product.md)
 - [With two racks, a healthy cluster refused arrays that it granted without them](bugs/two-racks-refuse-arrays.md)
 - [`--learn-from` multiplied old costs every night](bugs/learnt-costs-multiply-until-a-loop-cannot-escape.md)
 - [`--max-thrashing` ended healthy jobs, and called them many times as slow as they were](bugs/healthy-job-is-ended-for-thrashing.md)
 - [`a_line_moves_by_the_run` failed now and then](bugs/test-of-runs-fails-when-threads-share-habits.md)
 - [`cancel --forget` took the memory of a running job](bugs/forget-takes-a-running-jobs-memory-beside-a-stopped-agent.md)
-- [`farside drain` and `farside resize` gave up when their lender was silent for three seconds](bugs/drain-gives-up-at-one-silence.md)
-- [`farside status` called safe data at risk, and rolling restarts stalled](bugs/status-calls-safe-data-at-risk.md)
-- [`make uninstall` deleted another folder if the prefix had a blank](bugs/uninstall-deletes-beside-its-prefix.md)
-
-Open:
-
-- [A container that ends with `unshare` leaves its memory](bugs/container-that-ends-with-unshare-leaves-its-memory.md)
-- [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
-- [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
-- [A local step with threads aborts if a timer fires while it changes its user](bugs/change-of-user-aborts-under-a-timer.md)
-- [A plan decides whether a forked worker's sync is refused](bugs/workers-sync-is-refused-because-of-a-plan.md)
-- [A program that names `sbrk`'s memory by 32-bit offsets from its data dies of SIGSEGV](bugs/break-is-not-beside-the-data.md)
-- [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
-- [A suspended job's finding keeps a sound lender out of use for good](bugs/suspended-job-keeps-a-lender-slow-for-good.md)
-- [A tuned group-by sweeps a wide table once for each of its columns](bugs/tuned-group-by-sweeps-once-for-each-column.md)
-- [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
-- [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
-- [An allocation waits on and on beside slow lenders that keep pausing](bugs/allocation-waits-on-beside-lenders-that-keep-pausing.md)
-- [As a container's first process, a job that cleans up its children ends with status 75](bugs/ending-its-children-ends-a-job-in-a-container.md)
-- [General code once took 249,020 page faults in the test of a freed tree](bugs/freed-tree-once-ran-on-faults.md)
-- [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
-- [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
-- [The link that `farside rehearse --scale` names leaves out all writes](bugs/forecast-link-ignores-writes.md)
-- [Tuned pandas thrashes on skewed keys, as its sample takes their table for small](bugs/tuned-pandas-thrashes-on-skewed-keys.md)
-- [Under `farside playground --`, one Ctrl-C reaches the job twice](bugs/playground-doubles-ctrl-c.md)
-- [Where lenders cannot call each other, a suspended job's copies fill the cluster](bugs/suspended-job-fills-a-cluster-whose-lenders-are-apart.md)
 - [`farside budget` accepts a lower budget, and the job ends of it](bugs/budget-order-ends-a-job-with-pinned-buffers.md)
 - [`farside budget` says that it has lowered a job with a forked pool, which keeps its memory](bugs/budget-order-frees-nothing-beside-a-pool.md)
 - [`farside budget`, or the giving back under a ceiling, ends a job that has pinned memory](bugs/lowered-budget-ends-a-job-with-pinned-memory.md)
+- [`farside drain` and `farside resize` gave up when their lender was silent for three seconds](bugs/drain-gives-up-at-one-silence.md)
 - [`farside rehearse --scale` names too small a `--reserve`, and the real job dies](bugs/forecast-reserves-too-little.md)
+- [`farside status` called safe data at risk, and rolling restarts stalled](bugs/status-calls-safe-data-at-risk.md)
+- [`make uninstall` deleted another folder if the prefix had a blank](bugs/uninstall-deletes-beside-its-prefix.md)
 - [`rehearse --scale` takes a mapped input for code, and its budget makes the real job thrash](bugs/forecast-takes-a-mapped-input-for-code.md)
+
+Open:
+
+- [A drain that has room, but is slow, raises an alert](bugs/slow-drain-raises-an-alert.md)
+- [A forecast counts only one worker's mapped input](bugs/forecast-counts-one-workers-mapped-input.md)
+- [General code once took 249,020 page faults in the test of a freed tree](bugs/freed-tree-once-ran-on-faults.md)
 
 ## Tuned Python packages
 

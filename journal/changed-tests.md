@@ -897,14 +897,16 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | `join`'s counts in `bench/records/core.csv` | Fewer sends and rounds, and 7% more bytes read, for windows. It also takes in 4% more read and 14% more written, which 713d97fa had already. Their cause was not traced |
 | The simulator's restart of six lenders of eight begins with one already replaced | **Weaker.** A job cannot tell the old form from a stop for good, which then hung. The old form is an open bug. No second reader |
 | Those two stories had a second reader, who found both weaker | The snapshot story now exempts only the resumed lender's slabs, and its expected failure accepts only old values. The restart's first form is back, as an expected failure |
-| Two tests of caretakers demanded that a lagging copy counts, and `check_that_no_copy_seems_old` went with that rule | The two are stricter. The check's replacement is **narrower:** its story has no crash, pause or drain |
+| Two tests of caretakers demanded that a lagging copy counts, and `check_that_no_copy_seems_old` went with that rule | The two are stricter. The check's replacement was narrower. Most stories of absent jobs now end with it, but not those of pauses |
 | `…that_would_still_wait` reserves 162 MiB, not 136, and a test of shares has the new bound | As strict: each lender must find as much as before |
-| The reproducers of cut mappings and of the last room became tests in `room.rs` | The first is stricter. The second had shrunk from 128 MiB to 120 |
+| The reproducers of cut mappings and of the last room became tests in `room.rs` | The first is stricter. The second had shrunk from 128 MiB to 120, and is put back |
 | `pinning_more_than_the_budget`, and a case of `a_child_that_cannot_be_served…`, demanded status 78 | Those were the bugs. Both now demand that the job goes on |
 | Six reproducers of lowered budgets became tests | Sound, but three bound only the size at which the job settles, and not its peak. They were not compared one by one |
-| The new test of rewriting workers has lenders of 3.2 GB. **It had hung** on smaller ones, where a worker's allocation was refused | Those were too small by the sizing rule. Such a pool used to pass there, beyond its budget; the changelog says so |
+| The new test of rewriting workers has lenders of 3.2 GB. **It had hung** on smaller ones, where a worker's allocation was refused | Those were too small by the sizing rule. Such a pool used to pass there, beyond its budget; the changelog says so. **Its budget was also raised from 640 to 720 MiB,** for no recorded reason; 640 passes |
 | `a_lone_process_has…` demanded half of the budget for any lone process | Accepted: its values stay for a busy one |
 | `the_doctor_fails_just_where_no_job_can_start` has its refusal below 2 GiB | As strict |
 | `a_reservation_for_which_lenders_are_missing…` demands 75, not 78. **It had failed** | The 78 was the bug. A new test keeps it for a forgotten lender |
-| The four large `qsort`s are back in CI, with their first loads | As strict as their first forms. No second reader |
+| The four large `qsort`s are back in CI, with their first loads | As strict as their first forms. The smaller crawl's replacement counted only faults, and so missed [a slowdown](bugs/qsort-of-ordered-rows-waits-for-every-few-pages.md), which has a test now |
 | `repair-comes-from-few-lenders` is listed as showing sometimes | It is near its mark, and has both passed and failed |
+| The forecast's tests have a larger input and new figures, and two reproducers of advice became tests | As strict or stricter |
+| The child of the new `a_forecasts_link_carries_what_a_forked_child_reads` begins slowly. **It had failed** once, by passing its budget | Its demand on the link is the same. **It no longer meets that [open bug](bugs/reading-child-passes-the-budget.md),** whose reproducer has its first form. No second reader |

@@ -1,6 +1,6 @@
 # A plan decides whether a forked worker's sync is refused
 
-**Status:** mended, but for what any tuned program takes more.
+**Status:** mended in part. The case is at the edge of its cluster: it passed three runs after the fix, and failed one later, on crowded cores.
 
 **Found by:** a test from outside, at b145d9d3.
 
