@@ -177,6 +177,7 @@ Mended, wholly or in part:
 
 Open:
 
+- [A child that sweeps its parent's heap can pass the budget for a moment](bugs/reading-child-passes-the-budget.md)
 - [A drain that has room, but is slow, raises an alert](bugs/slow-drain-raises-an-alert.md)
 - [A forecast counts only one worker's mapped input](bugs/forecast-counts-one-workers-mapped-input.md)
 - [General code once took 249,020 page faults in the test of a freed tree](bugs/freed-tree-once-ran-on-faults.md)

@@ -910,3 +910,4 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | `repair-comes-from-few-lenders` is listed as showing sometimes | It is near its mark, and has both passed and failed |
 | The forecast's tests have a larger input and new figures, and two reproducers of advice became tests | As strict or stricter |
 | The child of the new `a_forecasts_link_carries_what_a_forked_child_reads` begins slowly. **It had failed** once, by passing its budget | Its demand on the link is the same. **It no longer meets that [open bug](bugs/reading-child-passes-the-budget.md),** whose reproducer has its first form. No second reader |
+| `only_what_must_move_does` runs alone, and last. **It had failed** once, [on overloaded cores](bugs/late-handler-dirties-a-passed-line.md) | Its counts are the same, but it no longer meets a crowd. No second reader |

@@ -165,3 +165,17 @@ What stands in the way, as far as these runs show:
 - **The hot lender loses its time in the first ten seconds,** at 19% and 65% of its speed, and then has 98 to 100%. The mark allows a loss of 5.5 s, and it is 6 to 7.
   Forty jobs must each copy a slab off the same two links of 100 Mbit/s, after two looks have agreed that those are hot. Nothing was tried.
 - **Both loads are short of cores with TLS.** The hot lender's took 24 of the 32 on average, and `records` 18, in bursts. [The flood's mark needs cores to spare](fleet-on-one-machine.md#straight-through-the-store). That this is the cause was not shown.
+
+## At ccf3964f and 410ebb9a
+
+All ran once, beside other work. **No answer was wrong, and no data was lost.**
+
+| Check | Result |
+|---|---|
+| The outside reproducers of b145d9d3, but for those of advice and crawls | 65 of 70. A small step still takes four times as long, and [a worker's sync](bugs/workers-sync-is-refused-because-of-a-plan.md) was refused. Three could not check |
+| The older, mended ones | 150 passed before the run was stopped, without those of packages and scale. Three ended as at 79026bdb |
+| The store's simulator | 1,000 seeds of every story, of its 100,000: passed |
+| The simulator of reruns | Cut off after 400 s, with 100,000 seeds and again with 10,000. **No verdict** |
+| The planted bugs | Five no longer applied, and were written anew. Four of those ran, and were caught |
+
+**Not run:** the simulator of risks, the other planted bugs, generated programs under faults, the long checker, the soak's full and lossy networks, the packages' own tests, and `mixed`.
