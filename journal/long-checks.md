@@ -173,7 +173,7 @@ All ran once, beside other work. **No answer was wrong, and no data was lost.**
 | Check | Result |
 |---|---|
 | The outside reproducers of b145d9d3, but for those of advice and crawls | 65 of 70. A small step still takes four times as long, and [a worker's sync](bugs/workers-sync-is-refused-because-of-a-plan.md) was refused. Three could not check |
-| The older, mended ones | 150 passed before the run was stopped, without those of packages and scale. Three ended as at 79026bdb |
+| The older, mended ones | 150 passed before the run was stopped, without those of packages and scale. Four ended as at 79026bdb |
 | The store's simulator | 1,000 seeds of every story, of its 100,000: passed |
 | The simulator of reruns | Cut off after 400 s, with 100,000 seeds and again with 10,000. **No verdict** |
 | The planted bugs | Five no longer applied, and were written anew. Four of those ran, and were caught |
