@@ -110,15 +110,19 @@ impl Scene {
     fn store_in_a_loop(&self, kind: Kind, stores: impl Iterator<Item = (usize, usize)> + Send) {
         // A release waits only for objects that may be read.
         self.cache.admit_reader(self.far.object);
-        self.write_during_a_repair(|has_stored| unsafe {
-            let simple = simple_loop(kind, Effect::Store, 0.0);
-            let section = Section { stride: if kind == Kind::Fields { 8 } else { 0 }, ..simple.sections[0] };
-            let mut nest = Loop::new(vec![section], vec![Access { column_width: 8, ..simple.accesses[0] }]);
-            nest.enter();
-            stores.for_each(|(word, salt)| nest.pointer(0, word).cast::<usize>().write(word ^ salt));
-            has_stored.send(()).unwrap();
-            nest.leave();
-        });
+        self.write_during_a_repair(|has_stored| run_a_loop(kind, stores, || has_stored.send(()).unwrap()));
+    }
+}
+
+fn run_a_loop(kind: Kind, stores: impl Iterator<Item = (usize, usize)>, before_leaving: impl FnOnce()) {
+    let simple = simple_loop(kind, Effect::Store, 0.0);
+    let section = Section { stride: if kind == Kind::Fields { 8 } else { 0 }, ..simple.sections[0] };
+    unsafe {
+        let mut nest = Loop::new(vec![section], vec![Access { column_width: 8, ..simple.accesses[0] }]);
+        nest.enter();
+        stores.for_each(|(word, salt)| nest.pointer(0, word).cast::<usize>().write(word ^ salt));
+        before_leaving();
+        nest.leave();
     }
 }
 
@@ -138,6 +142,19 @@ fn a_scatter_goes_on_during_a_repair() {
     let lines = [&scene.lost[..8], &scene.spared[..8]].concat();
     scene.store_in_a_loop(Kind::Scatter, stores_across(&lines, 256));
     scene.check(words_of(&lines, 256), 2);
+}
+
+#[test]
+#[ignore = "it waits for two minutes"]
+#[should_panic = "the stores have waited for the repair"]
+fn a_scatter_ends_during_a_repair() {
+    let scene = Scene::new();
+    scene.cache.admit_reader(scene.far.object);
+    scene.write_during_a_repair(|has_stored| {
+        run_a_loop(Kind::Scatter, stores_across(&scene.lost[..8], 256), || {});
+        has_stored.send(()).unwrap();
+        scene.cache.sync().unwrap();
+    });
 }
 
 #[test]

@@ -318,6 +318,17 @@ fn one_restarted_lender_holds_up_no_dead_jobs_rerun_however_unequal_the_racks_ar
 }
 
 #[test]
+#[should_panic = "crashed witnesses hold up a dead job's rerun"]
+fn a_dead_jobs_rerun_starts_although_half_of_its_witnesses_have_crashed_for_good() {
+    let mut world = World::new(&[None; 4], Rng::with_seed(0));
+    world.job.is_alive = false;
+    (0..2).for_each(|host| world.crash(host));
+    world.start_rerun(&world.backup());
+    world.pass(600 * SECOND);
+    assert!(world.rerun.is_some_and(|rerun| rerun.outcome.is_some()), "crashed witnesses hold up a dead job's rerun");
+}
+
+#[test]
 fn no_forgotten_lender_holds_up_a_dead_jobs_rerun() {
     tell(a_death_and_lenders_that_never_return, QUICK_SEEDS);
 }
