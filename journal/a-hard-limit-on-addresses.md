@@ -26,7 +26,7 @@ The agent had 1.4 GiB, nearly all of it glibc's arenas. Under a limit it now has
 
 - **The general arena** had an eighth of the range, which would be all that a heap of small blocks could have. It now has half of a small range, and large blocks spill into it. A *yard* for small mappings had 16 GiB.
 - **The cache's tables** stay whole, as compiled loops index them by any far address. They set the floor of 2 GiB, and a worker needs a second set.
-- **The program's own limits.** The kernel's are usually shifted by what the runtime has mapped, which a ceiling leaves no room for. So both stay at the ceiling, and the program's are noted. A step learns the soft one at its `exec`, but sees the job's hard one.
+- **The program's own limits.** The kernel's are usually shifted by what the runtime has mapped, which a ceiling leaves no room for. So both stay at the ceiling, and the program's are noted. A step learns both at its `exec`.
 - **A step under a lower limit than its job's** stays local as before, and has all of that limit.
 - **With a hard limit on the stack too,** the libraries' range cannot be reserved, so code that is loaded later could set a handler unseen. Tuned loops are then off.
 
@@ -40,4 +40,4 @@ The shares are guesses, not measurements. Speed under a limit was not measured.
 | `-v` of 8 GiB | Right, and all were far |
 
 Under 7.6 GiB, a numpy array of 1.3 GiB and a pool of two were right. With `--local-memory 4GiB`, the parent's peak was 0.94 GiB.
-Neither `prlimit` reproducer passes: their limits arrive when the addresses have been reserved.
+A `prlimit` from outside still starves its target, as that has reserved its addresses by then.

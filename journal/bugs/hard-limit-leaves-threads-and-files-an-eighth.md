@@ -10,7 +10,7 @@
 - **Tests:** `a_job_that_is_refused_more_threads_or_mappings_goes_on` and `a_budget_that_a_hard_limit_cuts_short_is_said_to_be`; seen to fail without the fix.
 - **Cost:** nothing without a hard limit. Under one, each such call reads two files of `/proc`, and a job has about a tenth fewer threads than it had just before its end.
 - **What is left:** the eighth itself. Small mappings, `mremap`, `mprotect` and bare calls are not asked about, and can still take the last of it. `farside status` shows the budget without the bound.
-  By the same test, a script's own lower hard limit is lost at its next `exec`: `tests/bugs/lower-hard-limit-is-lost-at-an-exec`.
+  The same test found that [a script's own lower hard limit was lost](lower-hard-limit-is-lost-at-an-exec.md).
 
 | Option | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A script could not set its limits, and did not see them
 
-**Status:** mended, but for a limit that meets an unusual `exec` or a runtime's start.
+**Status:** mended, but for a limit that meets an unusual `exec`.
 
 - **Found by:** a test of scripts from outside.
 - **How it showed:** `ulimit -v` and `prlimit --as` failed with `EPERM`. In a forked child they succeeded, and nothing could be mapped afterwards. Every process saw a raised limit on open files, and under `ulimit -n 1024` could not open 1,000.
@@ -41,14 +41,13 @@ A child's `exec` of a local program costs about ten more system calls.
 **What is left:**
 
 - Under a hard limit, an `exec` that fails for another reason, such as `ETXTBSY`, leaves its caller unable to map. The calls fail with `ENOMEM`.
-- A limit that arrives in the milliseconds while a runtime reserves its addresses ends the job with 78.
 - A target announces no `exec` if it has no free descriptor, or goes around the C library's functions. A small forked child that makes it by a bare instruction, which no thread of ours sees, keeps lifted limits.
 
 **Attempts to break it.** `posix_spawn` of a local program, followed by `prlimit`, kept 100 limits of 100. The last two points above were then reproduced:
 
 - [Lost limits](../../tests/bugs/limit-on-memory-is-lost-at-an-unusual-exec/run): 3 of 3 after a small forked child's bare `exec`. Without a free descriptor or through `syscall`, up to 11 of 1,000.
   The gatekeeper sees that bare `exec`, but cannot undo the lift: only the child knows by how much its soft limit is raised. Handing the call back by `ptrace` would pass the tracer's signal mask to the next program. Neither was built.
-- [`posix_spawn` of a step, followed by `prlimit`](../../tests/bugs/prlimit-after-a-spawn-ends-the-job/run), ended the job in 3 runs of 3, of up to 300 steps each. So it did at 902e5cdf. It takes a `prlimit` that comes some milliseconds late.
+- [`posix_spawn` of a step, followed by `prlimit`](prlimit-after-a-spawn-ends-the-job.md), ended the job in 3 runs of 3, of up to 300 steps each. So it did at 902e5cdf. It takes a `prlimit` that comes some milliseconds late.
 
 ## A name in place of the descriptor
 

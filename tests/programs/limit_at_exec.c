@@ -6,6 +6,7 @@
 //   race_bare  the same by a bare instruction, or through the C library if that is refused
 //   bare       limits itself, and starts a program by a bare instruction
 //   early      limits a child after its exec, and before its runtime starts
+//   spawn      limits 300 steps, each at another moment while its runtime starts, or while it wakes for far memory
 //   raw        limits itself, and starts a program through `syscall`
 //   too_long   sets a hard limit, fails to start a local program with too long an argument, and maps a page
 //   busy_file  the same with a soft limit, and a program that is open for writing
@@ -13,6 +14,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -79,6 +81,22 @@ static int is_lost_early(void) {
   return prlimit(child, RLIMIT_AS, &LIMIT, NULL) || ptrace(PTRACE_DETACH, child, 0, 0) || has_child_failed();
 }
 
+static int is_lost_after_a_spawn(int round) {
+  int go[2], child;
+  posix_spawn_file_actions_t actions;
+  if (pipe2(go, O_CLOEXEC) || posix_spawn_file_actions_init(&actions) || posix_spawn_file_actions_adddup2(&actions, go[0], 0)) return 1;
+  if (posix_spawn(&child, SELF, &actions, NULL, (char *[]){"limit_at_exec", round % 4 ? "map" : "grow", NULL}, environ)) return 1;
+  usleep(round * 50);
+  prlimit(child, RLIMIT_AS, &LIMIT, NULL);
+  close(go[0]), close(go[1]);
+  return has_child_failed();
+}
+
+static int cannot_map_under_the_limit(size_t heap_bytes) {
+  void *volatile heap = malloc(heap_bytes);
+  return !heap || lacks_the_limit() || mmap(NULL, 4096, PROT_READ, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED;
+}
+
 static int is_lost_by_a_raw_exec(void) {
   if (fork()) return has_child_failed();
   close(0);
@@ -114,6 +132,12 @@ static int map_after_a_failed_exec(int is_too_long) {
 int main(int count, char **words) {
   const char *name = words[1];
   if (!strcmp(name, "check")) return lacks_the_limit();
+  if (!strcmp(name, "map") || !strcmp(name, "grow")) return cannot_map_under_the_limit(*name == 'g' ? 16 << 20 : 1);
+  if (!strcmp(name, "spawn")) {
+    int lost = 0;
+    for (int round = 0; round < 300; round++) lost += is_lost_after_a_spawn(round);
+    return printf("%d of 300 limits were lost\n", lost) < 0;
+  }
   if (!strcmp(name, "early")) return printf("%d of 1 limits were lost\n", is_lost_early()) < 0;
   if (!strcmp(name, "raw")) return printf("%d of 1 limits were lost\n", is_lost_by_a_raw_exec()) < 0;
   if (!strcmp(name, "bare")) return start_by_a_bare_exec();

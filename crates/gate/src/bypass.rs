@@ -43,6 +43,14 @@ pub(crate) fn map(entry: unsafe extern "C" fn()) -> io::Result<()> {
     Ok(())
 }
 
+/// Undoes [`map`], in a process that has one thread.
+pub(crate) fn unmap() {
+    if MAPPED.swap(0, Release) != 0 {
+        // SAFETY: no call is under way there.
+        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[PAGE, PAGE_BYTES])) };
+    }
+}
+
 /// The same code, for a process that is not a job.
 #[unsafe(naked)]
 unsafe extern "C" fn ordinary() {

@@ -97,6 +97,11 @@ pub fn prepare_without_threads(gatekeeper: i32) -> io::Result<()> {
     bypass::map(handing_back::entry)
 }
 
+/// Undoes [`prepare_without_threads`]. The gatekeeper then takes this process for a local program.
+pub fn abandon_preparation() {
+    bypass::unmap();
+}
+
 /// Lets the gatekeeper [hand calls back](crate::handing_back) to this forked child where Yama lets only ancestors trace a process.
 pub fn allow_tracing() {
     if let Some(gatekeeper) = Pid::from_raw(GATEKEEPER.load(Relaxed)) {

@@ -42,8 +42,8 @@ pub use children::{UNSEEN_ADVICE, has_called_exec, has_memory, tell_process};
 pub use filter::install;
 pub use handing_back::take_calls_back;
 pub use job::{
-    Gate, allow_tracing, announce_local_program, entrust_child, gatekeeper_id, is_behind_gate, own_mappings,
-    prepare_without_threads, sync_from_outside, unseen_mappings,
+    Gate, abandon_preparation, allow_tracing, announce_local_program, entrust_child, gatekeeper_id, is_behind_gate,
+    own_mappings, prepare_without_threads, sync_from_outside, unseen_mappings,
 };
 pub use rules::{
     DEVICE_MAPPINGS, MADV_GUARD_INSTALL, MIN_FAR_BYTES, PAGEMAP_SCAN, REQUEST_ADVICE, RULES, When, is_gated, sets_user,

@@ -64,7 +64,7 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
         Some(Arrival::First(handover)) => start_first_process(handover)?,
         Some(Arrival::Child(call)) => match ask_to_begin(&call) {
             Some(welcome) => begin_step(welcome)?,
-            None => limits::make_true(),
+            None => limits::stay_local(),
         },
         None => {}
     }
@@ -125,10 +125,17 @@ fn is_unconfined(job_state: &SharedJobState) -> bool {
 fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
     let job_state = welcome.job_state;
     farside_gate::prepare_without_threads(job_state.gatekeeper.load(SeqCst))?;
-    limits::around_start(|| {
-        prepare_program(job_state, false)?;
-        Ok::<_, Box<dyn Error>>(dormancy::begin(welcome, start_step, pthread::is_only_thread)?)
-    })?;
+    let start = limits::Start::begin();
+    // A supervisor may set its limits at any moment.
+    if dormancy::reserve_addresses().is_err() || !start.may_go_on() {
+        dormancy::release_addresses();
+        limits::stay_local();
+        farside_gate::abandon_preparation();
+        return Ok(());
+    }
+    prepare_program(job_state, false)?;
+    dormancy::begin(welcome, start_step, pthread::is_only_thread);
+    start.finish();
     fork::become_forked_child();
     job::allow_worker();
     stand_in_for_glibc();

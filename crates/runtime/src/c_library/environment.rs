@@ -8,6 +8,7 @@ use farside_abi::PAGE_BYTES;
 use farside_launch::{HANDOVER_VARIABLE, Handover, Invitation, PADDING_VARIABLE, PRELOAD_VARIABLE};
 
 use crate::c_library::glibc::read_memory;
+use crate::c_library::limits::LowerHardLimits;
 
 const AT_IGNORE: usize = 1;
 
@@ -74,7 +75,7 @@ pub(crate) fn get(name: &str) -> Option<&'static OsStr> {
 pub(crate) unsafe fn take_handover() -> Option<Arrival> {
     let mut preload = get(PRELOAD_VARIABLE)?.as_bytes().rsplitn(2, |&byte| byte == b':');
     let (runtime, users) = (OsStr::from_bytes(preload.next()?), preload.next());
-    let handover = get(HANDOVER_VARIABLE)?.to_str()?;
+    let handover = LowerHardLimits::inherit(get(HANDOVER_VARIABLE)?.to_str()?);
     // SAFETY: passed on to the caller.
     let inherit = || unsafe { Handover::inherit(handover, runtime.into()) }.map(Arrival::First);
     let handover = Invitation::follow(handover)

@@ -6,6 +6,7 @@
 //!
 //! A hard limit that the job has begun with cannot be lifted. It is a *ceiling*, under which the runtime reserves [less](AddressPlan). Both
 //! of the kernel's limits then stay at the ceiling, and the program's own are only noted. They bound its far heap.
+//! The next program's runtime finds the soft ones in the kernel, and the hard ones [in its environment](LowerHardLimits).
 //!
 //! Limits that are set for another process with a runtime are lifted too. They bound only its far heap, until its next `exec`.
 //!
@@ -13,13 +14,18 @@
 //! So each writes first and looks afterwards: the target shows an [`ExecNotice`] before it reads its limits for the last time, and the
 //! setter looks for one after it has lifted them. At least one sees the other, and sets the true ones. An `exec` by a bare instruction
 //! shows no notice, so [the gatekeeper](farside_gate::limits) sets them when the next program starts.
+//!
+//! Likewise if it is about to gain a runtime: a step reserves its far addresses and then looks for [`UNDECIDED`], and the setter writes
+//! that and then looks for the addresses.
 
 use std::ffi::{CStr, c_int};
+use std::fmt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use farside_cache::{AddressPlan, StartError};
+use farside_abi::FAR_BASE;
+use farside_cache::{AddressPlan, MAX_POOL_BYTES, StartError};
 use farside_gate::limits::{LIFTED, VAST, is_lifted};
 use farside_gate::{Call, bypass};
 use libc::{RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE};
@@ -32,6 +38,8 @@ type Limits = [u64; 2];
 
 /// For what the runtime maps after its start.
 const SLACK_BYTES: u64 = 64 << 20;
+/// The soft limit of a process for which another may be about to set true ones. It limits nothing, and is below any lifted hard one.
+const UNDECIDED: u64 = LIFTED - 1;
 
 /// A limit on memory, the line of `/proc/self/status` that it applies to, and the runtime's part of that.
 struct Shifted {
@@ -39,6 +47,8 @@ struct Shifted {
     status_key: &'static str,
     shift_bytes: AtomicU64,
     ceiling: OnceLock<Ceiling>,
+    /// The previous program's hard limit, if that was below its ceiling.
+    inherited_hard: AtomicU64,
 }
 
 struct Ceiling {
@@ -98,7 +108,8 @@ pub(crate) fn adopt_ceiling() -> Result<(), StartError> {
     PLAN.get_or_init(|| plan);
     for limit in &SHIFTED {
         if let Ok([soft, hard @ ..VAST]) = exchange(limit.resource, None) {
-            limit.ceiling.get_or_init(|| Ceiling { bytes: hard, programs: [soft, hard].map(AtomicU64::new) });
+            let programs = [soft, hard.min(limit.inherited_hard.load(Relaxed))];
+            limit.ceiling.get_or_init(|| Ceiling { bytes: hard, programs: programs.map(AtomicU64::new) });
         }
     }
     Ok(())
@@ -112,9 +123,58 @@ pub(crate) fn adopt_jobs_ceiling(gatekeeper: i32) {
     }
 }
 
+/// The hard limits that the program has set below its ceiling, which the kernel does not know. They end the value of the variable by
+/// which the next program joins the job. Without any it prints nothing.
+pub(crate) struct LowerHardLimits;
+
+impl LowerHardLimits {
+    const SEPARATOR: char = '<';
+    /// The longest that they can be in print.
+    pub(crate) const MAX_TEXT_BYTES: usize = 2 * 21;
+
+    /// Notes those that end `value`, and returns what comes before them.
+    pub(crate) fn inherit(value: &str) -> &str {
+        let mut parts = value.split(Self::SEPARATOR);
+        let rest = parts.next().unwrap_or(value);
+        for (limit, hard) in SHIFTED.iter().zip(parts) {
+            limit.inherited_hard.store(hard.parse().unwrap_or(RLIM_INFINITY), Relaxed);
+        }
+        rest
+    }
+}
+
+impl fmt::Display for LowerHardLimits {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        let limits = SHIFTED.each_ref().map(|limit| limit.ceiling.get().and_then(Ceiling::lower_hard_limit));
+        if limits.iter().any(Option::is_some) {
+            for hard in limits {
+                write!(to, "{}{}", Self::SEPARATOR, hard.unwrap_or(RLIM_INFINITY))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Ceiling {
+    fn lower_hard_limit(&self) -> Option<u64> {
+        Some(self.programs[1].load(Relaxed)).filter(|&hard| hard < self.bytes)
+    }
+}
+
 impl Shifted {
     const fn new(resource: Resource, status_key: &'static str) -> Self {
-        Self { resource, status_key, shift_bytes: AtomicU64::new(0), ceiling: OnceLock::new() }
+        Self {
+            resource,
+            status_key,
+            shift_bytes: AtomicU64::new(0),
+            ceiling: OnceLock::new(),
+            inherited_hard: AtomicU64::new(RLIM_INFINITY),
+        }
+    }
+
+    /// The lowest of the kernel's limits under which a runtime can start.
+    fn least_bytes(&self) -> u64 {
+        self.ceiling.get().map_or(farside_abi::FAR_RANGE.len() as u64, |ceiling| ceiling.bytes)
     }
 
     fn as_the_programs(&self, [soft, hard]: Limits) -> Limits {
@@ -225,8 +285,15 @@ fn more(limit: u64, shift: u64) -> u64 {
     if limit < VAST { limit + shift } else { limit }
 }
 
+/// True limits that leave no room for a runtime stay as they are.
 fn lift() {
-    SHIFTED.iter().for_each(|limit| _ = limit.shift_by(LIFTED));
+    for limit in &SHIFTED {
+        limit.rewrite(|[soft, _], hard| match limit.ceiling.get() {
+            _ if hard < limit.least_bytes() => [soft, hard],
+            Some(_) => [hard, hard],
+            None => [more(soft, LIFTED).min(hard), hard],
+        });
+    }
 }
 
 /// Returns the lower of the program's soft limits.
@@ -236,24 +303,58 @@ fn lower() -> u64 {
 
 /// Whether the hard limits let a runtime start. A supervisor may have set true ones just after this program's `exec`.
 pub(crate) fn allow_a_start() -> bool {
-    let least_bytes = |limit: &Shifted| limit.ceiling.get().map_or(farside_abi::FAR_RANGE.len() as u64, |it| it.bytes);
-    SHIFTED.iter().all(|limit| !exchange(limit.resource, None).is_ok_and(|[_, hard]| hard < least_bytes(limit)))
+    SHIFTED.iter().all(|limit| !exchange(limit.resource, None).is_ok_and(|[_, hard]| hard < limit.least_bytes()))
+}
+
+/// The start of a runtime, during which the soft limits are lifted.
+pub(crate) struct Start {
+    mapped_bytes: [u64; 2],
+}
+
+impl Start {
+    pub(crate) fn begin() -> Self {
+        lift();
+        Self { mapped_bytes: measure_mappings() }
+    }
+
+    /// False if another process has set true limits since, or may be about to. Ask once the far addresses are reserved: whoever comes
+    /// later sees those. If the answer is no, release them and [`stay_local`].
+    pub(crate) fn may_go_on(&self) -> bool {
+        let is_in_the_way = |limit: &Shifted| {
+            exchange(limit.resource, None).is_ok_and(|[soft, _]| soft == UNDECIDED || soft < limit.least_bytes())
+        };
+        !SHIFTED.iter().any(is_in_the_way)
+    }
+
+    /// Leaves out of the limits what has been mapped meanwhile.
+    pub(crate) fn finish(self) {
+        let mapped_bytes = farside_shelter::privately(measure_mappings);
+        for ((limit, before), after) in SHIFTED.iter().zip(self.mapped_bytes).zip(mapped_bytes) {
+            limit.shift_bytes.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
+        }
+        MAX_BYTES.store(lower(), Relaxed);
+        ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
+    }
+}
+
+fn measure_mappings() -> [u64; 2] {
+    let status = crate::c_library::glibc::read_text(c"/proc/self/status");
+    SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.status_key).unwrap_or(0))
 }
 
 /// Starts a runtime, and leaves out of the limits what that maps.
-pub(crate) fn around_start<T>(start: impl FnOnce() -> T) -> T {
-    let measure = || {
-        let status = crate::c_library::glibc::read_text(c"/proc/self/status");
-        SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.status_key).unwrap_or(0))
-    };
-    lift();
-    let (before, result) = (measure(), start());
-    for ((limit, before), after) in SHIFTED.iter().zip(before).zip(farside_shelter::privately(measure)) {
-        limit.shift_bytes.fetch_add(after.saturating_sub(before) + SLACK_BYTES, Relaxed);
-    }
-    MAX_BYTES.store(lower(), Relaxed);
-    ARE_SET.fetch_or(most_bytes().is_some(), Relaxed);
+pub(crate) fn around_start<T>(work: impl FnOnce() -> T) -> T {
+    let start = Start::begin();
+    let result = work();
+    start.finish();
     result
+}
+
+/// Gives the true limits to a step that was invited, and will have no runtime after all.
+pub(crate) fn stay_local() {
+    for limit in &SHIFTED {
+        limit.rewrite(|programs, _| programs.map(|bytes| bytes.min(limit.inherited_hard.load(Relaxed))));
+    }
 }
 
 /// Makes the `exec` of a program that will have the runtime.
@@ -303,7 +404,7 @@ pub(crate) fn around_stock_exec(may_ask: bool, may_succeed: impl FnOnce() -> boo
 }
 
 /// Gives the kernel the program's own limits.
-pub(crate) fn make_true() {
+fn make_true() {
     for limit in &SHIFTED {
         limit.rewrite(|programs, _| programs);
     }
@@ -312,23 +413,43 @@ pub(crate) fn make_true() {
 /// Sets another process's limits, lifted if that has a runtime and keeps it. Returns the kernel's old ones.
 fn set_for_another(process: usize, resource: Resource, new: Limits) -> Result<Limits, c_int> {
     let folder = format!("/proc/{process}");
-    let keeps_runtime = || !ExecNotice::is_shown_by(folder.as_ref()) && has_far_addresses(folder.as_ref());
-    if has_ceiling() || !keeps_runtime() {
-        return exchange_with(process, resource, Some(new));
+    // A step that wakes gives up its reservation of the far addresses just before it maps them, and that of the pool just after.
+    let has_runtime = || has_mapping_at(folder.as_ref(), &[FAR_BASE - MAX_POOL_BYTES, FAR_BASE]);
+    let keeps_runtime = || !ExecNotice::is_shown_by(folder.as_ref()) && has_runtime();
+    let (set, lifted) = (|new| exchange_with(process, resource, Some(new)), new.map(|limit| more(limit, LIFTED)));
+    if has_ceiling() {
+        return set(new);
     }
-    let old = exchange_with(process, resource, Some(new.map(|limit| more(limit, LIFTED))));
-    // One look can miss the notice: a thread other than the first changes its id for its `exec`.
-    if keeps_runtime() && keeps_runtime() {
-        return old;
+    // The first that succeeds tells the old limits.
+    let mut old = Err(libc::EPERM);
+    let mut has_kept_runtime = keeps_runtime();
+    loop {
+        if has_kept_runtime {
+            old = old.or(set(lifted));
+            // One look can miss the notice: a thread other than the first changes its id for its `exec`.
+            if keeps_runtime() && keeps_runtime() {
+                return old;
+            }
+        }
+        // No runtime starts under a true hard limit.
+        if exchange_with(process, resource, None).is_ok_and(|[_, hard]| hard >= VAST) {
+            old = old.or(set([UNDECIDED, lifted[1]]));
+        }
+        has_kept_runtime = keeps_runtime();
+        if !has_kept_runtime {
+            return old.or(set(new));
+        }
     }
-    let later = exchange_with(process, resource, Some(new));
-    old.or(later)
 }
 
 /// Whether the process with this folder in `/proc` has them reserved.
 pub(crate) fn has_far_addresses(folder: &Path) -> bool {
+    has_mapping_at(folder, &[FAR_BASE])
+}
+
+fn has_mapping_at(folder: &Path, starts: &[usize]) -> bool {
     let list = farside_shelter::privately(|| std::fs::read(folder.join("maps"))).unwrap_or_default();
-    farside_shelter::proc::mappings(&list).any(|mapping| mapping.addresses.start == farside_abi::FAR_BASE)
+    farside_shelter::proc::mappings(&list).any(|mapping| starts.contains(&mapping.addresses.start))
 }
 
 /// The id of the process whose limits a call concerns, or 0 for this one.

@@ -42,21 +42,20 @@ static HAS_BEEN_FORKED: AtomicBool = AtomicBool::new(false);
 static START: AtomicU32 = AtomicU32::new(OVER);
 static HAS_RESERVATION: AtomicBool = AtomicBool::new(false);
 
-/// Makes a new step dormant. `start` tries to give it a heap.
-pub(crate) fn begin(
-    welcome: Welcome,
-    start: fn(&'static Invitation),
-    is_only_thread: fn() -> bool,
-) -> std::io::Result<()> {
+/// The first that a new step does. If it fails, [release](release_addresses) what it may have got.
+pub(crate) fn reserve_addresses() -> std::io::Result<()> {
     reserve(&limits::plan().far, libc::MADV_DONTDUMP)?;
-    // The other advice keeps the two mappings apart. The gatekeeper knows a dormant process by this one.
-    reserve(&POOL, libc::MADV_RANDOM)?;
     HAS_RESERVATION.store(true, SeqCst);
+    // The other advice keeps the two mappings apart. The gatekeeper knows a dormant process by this one.
+    reserve(&POOL, libc::MADV_RANDOM).map(drop)
+}
+
+/// Makes a new step dormant, which has its addresses. `start` tries to give it a heap.
+pub(crate) fn begin(welcome: Welcome, start: fn(&'static Invitation), is_only_thread: fn() -> bool) {
     STEP.get_or_init(|| Step { welcome, processors: sched_getaffinity(None).ok(), start, is_only_thread });
     OWNER.store(std::process::id(), SeqCst);
     START.store(UNTRIED, SeqCst);
     Mode::Forked.set();
-    Ok(())
 }
 
 fn reserve(range: &Range<usize>, advice: i32) -> std::io::Result<usize> {
@@ -89,12 +88,22 @@ fn settle_locally() {
     }
 }
 
-/// Frees the reserved addresses, for the cache or for the program.
+/// Frees the reserved addresses for the program.
 pub(crate) fn release_addresses() {
-    if HAS_RESERVATION.swap(false, SeqCst) {
-        // SAFETY: nothing of the program's is there.
-        let _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[POOL.start, limits::plan().far.end - POOL.start])) };
+    hand_addresses_to(|| ());
+}
+
+/// Frees the far addresses for `map`, and the pool's only after that. So whoever sets this process's limits sees one or the other.
+pub(super) fn hand_addresses_to<T>(map: impl FnOnce() -> T) -> T {
+    if !HAS_RESERVATION.swap(false, SeqCst) {
+        return map();
     }
+    // SAFETY: nothing of the program's is there.
+    let free = |range: &Range<usize>| _ = unsafe { bypass(&Call::new(libc::SYS_munmap, &[range.start, range.len()])) };
+    free(&limits::plan().far);
+    let result = map();
+    free(&POOL);
+    result
 }
 
 /// Whether this memory is a dormant process's.

@@ -193,8 +193,7 @@ pub(crate) fn start(
         addresses: older.map_or_else(|| plan.far.clone(), Job::untouched_addresses),
         ..farside_cache::Config::new(budget_bytes + place.inherited_bytes)
     };
-    dormancy::release_addresses();
-    let cache = Cache::start(config, Arc::clone(&store))?;
+    let cache = dormancy::hand_addresses_to(|| Cache::start(config, Arc::clone(&store)))?;
 
     let heap_budget = HeapBudget { job_state, processes: slot + 1 };
     let far = cache.addresses();

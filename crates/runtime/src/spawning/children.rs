@@ -17,12 +17,12 @@ use rustix::mm::{MapFlags, ProtFlags};
 use rustix::process::{Resource, getrlimit};
 
 use crate::c_library::environment::{self, Strings};
-use crate::c_library::limits;
+use crate::c_library::limits::{self, LowerHardLimits};
 use crate::job::{JOB, Job, dormancy};
 use crate::state::thread::ExitKey;
 
 /// For the variables' names, and the invitation.
-const OWN_TEXT_BYTES: usize = 256;
+const OWN_TEXT_BYTES: usize = 256 + LowerHardLimits::MAX_TEXT_BYTES;
 
 /// Holds each thread's latest [`Sheet`]. The child of a `vfork` cannot unmap that once its `exec` has succeeded.
 static SHEETS: OnceLock<ExitKey> = OnceLock::new();
@@ -183,6 +183,7 @@ unsafe fn with_invitation(given: Strings, invitation: &Invitation) -> Option<Str
     let (list, text) = Sheet::renew(entries().count() + 4, text_bytes)?;
     let mut rest = &mut *text;
     write!(rest, "{HANDOVER_VARIABLE}=").and_then(|()| invitation.write(&mut rest)).ok()?;
+    write!(rest, "{LowerHardLimits}").ok()?;
     if users.is_some() {
         write!(rest, "\0{PADDING_VARIABLE}=").ok()?;
     }

@@ -147,7 +147,10 @@ fn with_handover(mut entries: Vec<CString>, handover: &Handover) -> io::Result<V
         return Ok(entries);
     }
     let preload = entries.iter().find_map(|entry| environment::value(entry, PRELOAD_VARIABLE));
-    for (name, value) in handover.offer(preload)? {
+    for (name, mut value) in handover.offer(preload)? {
+        if name == HANDOVER_VARIABLE {
+            value.push(limits::LowerHardLimits.to_string());
+        }
         entries.retain(|entry| environment::value(entry, name).is_none());
         entries.push(CString::new([name.as_bytes(), b"=", value.as_bytes()].concat())?);
     }

@@ -46,6 +46,18 @@ fn a_script_sees_and_lowers_a_hard_limit_as_a_stock_one_does() {
 }
 
 #[test]
+fn a_scripts_lower_hard_limits_outlast_each_kind_of_exec() {
+    let script = r#"show='ulimit -Sv; ulimit -Hv; ulimit -Sd; ulimit -Hd; env | grep -c FARSIDE_JOB'
+        ulimit -v 900000; ulimit -Sv 800000; sh -c "$show"; sh -c 'sh -c "$0"; true' "$show"; FARSIDE_CHILDREN=local sh -c "$show"
+        (ulimit -n 200; sh -c "$show"); ulimit -d 700000; sh -c "$show"; exec sh -c "$show; true""#;
+    let cluster = Cluster::start(3, "128MiB");
+    for limit in ["ulimit -v 4000000", "ulimit -v 4000000 -d 3000000", "ulimit -d 3000000"] {
+        let stock = command("bash").args(["-c", &format!("{limit}; {script}")]).success();
+        assert_eq!(job(&cluster, limit, "bash").args(["-c", script]).success(), stock, "{limit}");
+    }
+}
+
+#[test]
 fn tuned_loops_are_right_under_a_hard_limit() {
     let program = Program::compile("exits/exits.cpp", &["-std=c++20", "-Wl,-z,now"]);
     let (tuned, cluster) = (program.tune(&[]), Cluster::start(3, "256MiB"));

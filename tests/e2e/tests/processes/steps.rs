@@ -113,6 +113,11 @@ fn a_supervisors_limit_on_memory_holds_if_its_childs_runtime_has_yet_to_start() 
 }
 
 #[test]
+fn a_supervisors_limit_on_memory_holds_while_its_childs_runtime_starts() {
+    assert_eq!(run_limit_at_exec("spawn"), "0 of 300 limits were lost\n");
+}
+
+#[test]
 fn a_limit_on_memory_outlasts_an_exec_through_syscall() {
     assert_eq!(run_limit_at_exec("raw"), "0 of 1 limits were lost\n");
 }
