@@ -17,7 +17,7 @@ pub struct Sizes {
     pub data_bytes: u64,
     /// The children's part of that.
     pub childrens_bytes: u64,
-    /// Any one process's code, and other resident pages of files.
+    /// Their code, and other resident pages of files.
     pub file_bytes: u64,
     /// The part of that which may be of no program or library.
     pub input_bytes: u64,
@@ -27,28 +27,39 @@ pub struct Sizes {
     pub total_bytes: u64,
     /// What they have mapped. Lenders reserve all of that, although the job may never touch it.
     pub mapped_bytes: u64,
-    /// Each process's resident pages of files, when those were last told apart.
-    files: BTreeMap<u32, u64>,
+    files: BTreeMap<u32, Files>,
+}
+
+/// One process's resident pages of files, when those were last told apart.
+#[derive(Clone, Copy, Default)]
+struct Files {
+    bytes: u64,
+    /// The part of that which may be of no program or library.
+    input_bytes: u64,
 }
 
 impl Sizes {
     fn now(first: u32, all: &[u32]) -> Self {
         // Proportional sizes take a walk through the page tables.
         let (file, keys) = match all {
-            [_] => ("status", ["RssAnon:", "RssShmem:"]),
-            _ => ("smaps_rollup", ["Pss_Anon:", "Pss_Shmem:"]),
+            [_] => ("status", ["RssAnon:", "RssShmem:", "RssFile:"]),
+            _ => ("smaps_rollup", ["Pss_Anon:", "Pss_Shmem:", "Pss_File:"]),
         };
-        let mut now = Self::default();
+        let (mut now, mut file_parts_bytes) = (Self::default(), 0);
         for &pid in all {
-            let data_bytes: u64 = process_sizes(pid, file, keys).iter().flatten().sum();
+            let [anonymous_bytes, shared_bytes, file_part_bytes] = process_sizes(pid, file, keys).unwrap_or_default();
+            let data_bytes = anonymous_bytes + shared_bytes;
+            file_parts_bytes += file_part_bytes;
             now.data_bytes += data_bytes;
             now.childrens_bytes += if pid == first { 0 } else { data_bytes };
             now.large_processes += u64::from(data_bytes >= SMALL_PROCESS_BYTES);
             let file_bytes = process_bytes(pid, "status", "RssFile:").unwrap_or(0);
             now.file_bytes = now.file_bytes.max(file_bytes);
-            now.files.insert(pid, file_bytes);
+            now.files.insert(pid, Files { bytes: file_bytes, input_bytes: 0 });
             now.mapped_bytes += mapped_bytes(pid).unwrap_or(0);
         }
+        // Workers may each read another part of an input. The sum alone would lack what processes outside the job map too.
+        now.file_bytes = now.file_bytes.max(file_parts_bytes);
         Self { total_bytes: now.data_bytes + now.file_bytes, ..now }
     }
 
@@ -63,14 +74,20 @@ impl Sizes {
             // Memory that has passed from one process to another during a look is counted for both.
             self.total_bytes = Self::now(first, all).total_bytes.clamp(self.total_bytes, now.total_bytes);
         }
-        for (pid, file_bytes) in now.files {
-            let known_bytes = self.files.entry(pid).or_default();
-            if file_bytes >= *known_bytes + FILES_STEP_BYTES {
-                *known_bytes = file_bytes;
+        let (mut largest, mut all_inputs_bytes) = (Files::default(), 0);
+        for (pid, Files { bytes, .. }) in now.files {
+            let known = self.files.entry(pid).or_default();
+            if bytes >= known.bytes + FILES_STEP_BYTES {
                 let maps = std::fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
-                self.input_bytes = self.input_bytes.max(input_bytes(&maps).min(file_bytes));
+                *known = Files { bytes, input_bytes: input_bytes(&maps).min(bytes) };
             }
+            largest.bytes = largest.bytes.max(bytes);
+            largest.input_bytes = largest.input_bytes.max(known.input_bytes);
+            all_inputs_bytes += known.input_bytes;
         }
+        // What they have beyond the largest of them is input too, as far as they map any.
+        let input_bytes = all_inputs_bytes.min(largest.input_bytes + now.file_bytes - largest.bytes);
+        self.input_bytes = self.input_bytes.max(input_bytes.min(now.file_bytes));
     }
 }
 
