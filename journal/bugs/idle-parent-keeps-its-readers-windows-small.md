@@ -1,6 +1,6 @@
 # A pool that looks things up in its parent's table took 25 times as long
 
-**Status:** mended. Such a pool exceeds its budget if its copies of the table do not fit; see the end.
+**Status:** mended. Siblings have since come to [share a window](../siblings-share-a-window.md), which took four at random from 5 s to 0.5, within their budget.
 
 - **Found by:** a test from outside, just after [the windows had come under the budget](plain-pools-exceed-their-budget.md).
 - **How it showed:** a parent fills 600 MiB in a budget of 500, and waits for three children that read its first 80 MiB at random. They took 25 s in place of 1, while the job held only 330 MiB.
@@ -33,5 +33,5 @@ Eight at random take over 30 s: no window is larger than its even part of the bu
 
 - **Tests:** `crates/cache/tests/idle_evictions.rs`; `children_that_keep_reading_a_part_of_their_parents_heap_come_to_hold_it` in `budgets.rs`; two in `guardian/rereads.rs`.
 - **Cost:** a plain store for each request, and a set of ranges for each window. A starved window has first fetched its bytes four times in vain.
-- **What is left:** starved windows can take the whole budget together, beside their processes' other memory. The job says so. `tests/bugs/rereading-pool-exceeds-its-budget` shows it.
-  The cure is one window for all siblings whose snapshots agree. And a parent that takes a fault every second still counts as busy.
+- **What is left:** if the children read different parts, starved windows can take the whole budget together, beside their processes' other memory. The job says so. `tests/bugs/rereading-pool-exceeds-its-budget` shows it.
+  And a parent that takes a fault every second still counts as busy.

@@ -71,24 +71,29 @@ static void fork_child(size_t own_bytes, size_t read_bytes) {
   if (read(ready[0], &byte, 1) != 1) exit(6);
 }
 
-// Each of the children reads the start of the newest block, again and again until a whole pass takes next to no faults.
-static void fork_rereaders(size_t count) {
+// Each of the children reads 64 MiB of the newest block, again and again until a whole pass takes next to no faults.
+// Like those of a pool, they may wait until all have been forked.
+static void fork_rereaders(size_t count, int begin_together, size_t stride_bytes) {
   enum { BYTES = 64 * MIB, FEW_FAULTS = 8 };
-  int ready[2];
+  int ready[2], start[2];
   char byte = 0;
-  if (pipe(ready)) exit(5);
+  if (pipe(ready) || pipe(start)) exit(5);
   for (size_t number = 0; number < count; number++) {
     if (fork()) continue;
     close(lifeline[1]);
+    close(start[1]);
+    if (begin_together && read(start[0], &byte, 1)) _exit(5);
     struct rusage before, after;
     do {
       getrusage(RUSAGE_SELF, &before);
       for (size_t at = 0; at < BYTES; at += PAGE)
-        if (((volatile char *)blocks->text)[at] != (char)(blocks->bytes % 251)) _exit(4);
+        if (((volatile char *)blocks->text)[number * stride_bytes + at] != (char)(blocks->bytes % 251)) _exit(4);
       getrusage(RUSAGE_SELF, &after);
     } while (after.ru_minflt + after.ru_majflt - before.ru_minflt - before.ru_majflt > FEW_FAULTS);
+    printf("pid %d\n", getpid());
     _exit(write(ready[1], &byte, 1) != 1 || close(ready[1]) || read(lifeline[0], &byte, 1));
   }
+  close(start[1]);
   close(ready[1]);
   for (size_t number = 0; number < count; number++)
     if (read(ready[0], &byte, 1) != 1) exit(6);
@@ -126,7 +131,9 @@ int main(void) {
       for (size_t at = 0; at < mib * MIB; at += PAGE) ((volatile char *)global)[at] = 1;
     if (!strcmp(way, "child")) fork_child(mib * MIB, 0);
     if (!strcmp(way, "reader")) fork_child(0, mib * MIB);
-    if (!strcmp(way, "rereaders")) fork_rereaders(mib);
+    if (!strcmp(way, "rereaders")) fork_rereaders(mib, 0, 0);
+    if (!strcmp(way, "pool")) fork_rereaders(mib, 1, 0);
+    if (!strcmp(way, "slices")) fork_rereaders(mib, 1, 70 * MIB);
     if (!strcmp(way, "writers")) fork_writers(mib);
     if (!strcmp(way, "check")) check();
     for (size_t made = 0, count = 0; !strcmp(way, "blocks") && made < mib * MIB; count++) {

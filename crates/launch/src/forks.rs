@@ -70,7 +70,7 @@ pub enum Message {
     DeviceWanted,
     /// With the child's userfaultfd.
     Userfault,
-    /// With the file of a window.
+    /// With an empty file for a window. The guardian answers alike, with the file that the child is to map.
     Window,
     /// How these of its addresses are mapped.
     Mapped(Mapping, Range<usize>),

@@ -73,7 +73,7 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     cache.forks.visit_adopted_lines(|range| say(Mapping::Inherited, range));
     cache.forks.unmap_premature_pages(!super::IS_DIVERTED.load(Relaxed), |pages| say(Mapping::Premature, pages));
     // Without a window the child is right all the same, and only keeps what it reads.
-    let Some(window) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return result };
+    let Some(window) = obtain_window(socket)? else { return result };
     let (mut pieces, mut failure) = (0, None);
     cache.forks.visit_saved_lines(|range| {
         if pieces < MAX_PIECES && map(window.as_fd(), &range).is_ok() {
@@ -92,8 +92,16 @@ fn describe_memory(cache: &Cache, socket: BorrowedFd) -> io::Result<()> {
     let no_dump = [FAR_BASE, FAR_RANGE.len(), libc::MADV_DONTDUMP as usize];
     // SAFETY: the advice changes no byte. A core dump would show zeros for all that is missing.
     let _ = unsafe { bypass(&Call::new(libc::SYS_madvise, &no_dump)) };
-    failure.map_or(result, |error| Err(io::Error::from_raw_os_error(error)))?;
-    Message::Window.send(socket, Some(window.as_fd()))
+    failure.map_or(result, |error| Err(io::Error::from_raw_os_error(error)))
+}
+
+/// Offers the guardian a new window, and gets that back or a sibling's.
+fn obtain_window(socket: BorrowedFd) -> io::Result<Option<OwnedFd>> {
+    let Some(offered) = (!FORBIDS_WINDOW.load(Relaxed)).then(new_window).flatten() else { return Ok(None) };
+    Message::Window.send(socket, Some(offered.as_fd()))?;
+    // There may be room for only one descriptor.
+    drop(offered);
+    Ok(Message::receive(socket)?.1)
 }
 
 /// An empty file, as large as the far range.

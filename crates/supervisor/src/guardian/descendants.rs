@@ -17,6 +17,7 @@ use super::readers::Effort;
 use super::reads::{Read, Sync};
 use super::snapshot::Snapshot;
 use super::userfault::{Event, Userfault};
+use super::window::Window;
 use super::{Descendant, Guardian, Source, TURN, keep, keep_socket};
 
 /// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this fraction of that.
@@ -96,6 +97,25 @@ impl Guardian {
         }
     }
 
+    /// Answers a fork's child with the window that it is to map: a sibling's if their snapshots agree, or else the `file` that it offers.
+    fn give_window(&self, number: u64, file: Option<OwnedFd>) -> Result<(), Ending> {
+        let Some(Descendant { socket: Some(socket), snapshot, .. }) = self.descendants.get(&number) else {
+            return Ok(());
+        };
+        let (heap, fork) = snapshot.borrow().origin();
+        let listing = heap.borrow().listing(fork);
+        let snapshots = self.descendants.values().map(|other| other.snapshot.borrow());
+        let siblings = snapshots.filter(|other| Rc::ptr_eq(&other.origin().0, &heap));
+        let mut windows = siblings.filter_map(|sibling| sibling.window.clone());
+        let shared = windows.find(|window| window.borrow().listing == listing);
+        let window = shared.or_else(|| Some(Rc::new(RefCell::new(Window::new(keep(file).ok()?, listing)))));
+        snapshot.borrow_mut().window.clone_from(&window);
+        match window {
+            Some(window) => window.borrow().file.with(|file| answer(socket, &Message::Window, Some(file)))?,
+            None => answer(socket, &Message::Window, None),
+        }
+    }
+
     pub(crate) fn hear_messages(&mut self, number: u64) -> Result<(), Ending> {
         let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let may_park = self.descendants.len() as u64 <= limit / PARKED_DIVISOR;
@@ -153,7 +173,7 @@ impl Guardian {
                     answer(socket, &Message::Done, device.map(AsFd::as_fd))?;
                 }
                 Ok((Message::Userfault, file)) => one.userfault = Some(Userfault(keep(file)?)),
-                Ok((Message::Window, file)) if is_first => one.snapshot.borrow_mut().window = keep(file).ok(),
+                Ok((Message::Window, file)) if is_first => self.give_window(number, file)?,
                 Ok((Message::Mapped(mapping, range), _)) if is_first => one.memory.describe(mapping, range),
                 Ok((Message::Ready(process_id), _)) => {
                     let userfault = one.userfault.as_ref().ok_or_else(|| Ending::unserved(libc::EMFILE))?;

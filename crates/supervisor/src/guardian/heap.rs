@@ -54,6 +54,10 @@ struct Version {
     bytes: Option<Arc<Vec<u8>>>,
 }
 
+/// Which version of each line a snapshot had at its fork. A version is known by the first fork that saw it.
+/// Snapshots of one heap with equal listings have the same bytes at every address.
+pub(crate) type Listing = BTreeMap<usize, u64>;
+
 impl Heap {
     pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
         let (copies, socket, (left_bytes, unsent, forks, synced, rescued, lines)) =
@@ -99,6 +103,12 @@ impl Heap {
         let versions = self.lines.get_mut(&from.start).into_iter().flatten();
         versions.filter(|it| it.place == (from.slab.id, from.offset)).for_each(|it| it.place = (to.slab.id, to.offset));
         self.copies.note(to.slab);
+    }
+
+    /// Call it once all of the fork's lines have been added, and before it gives up any.
+    pub fn listing(&self, fork: u64) -> Listing {
+        let first_fork = |&start: &usize| Some((start, *self.version(fork, start)?.forks.start()));
+        self.lines.keys().filter_map(first_fork).collect()
     }
 
     fn version(&self, fork: u64, address: usize) -> Option<&Version> {

@@ -7,12 +7,12 @@ use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_launch::forks::{CANNOT_FORK, Mapping};
 use rangemap::RangeSet;
 
+use super::MAX_READ_BYTES;
 use super::snapshot::Snapshot;
 use super::userfault::{Event, Filling, Userfault};
 
-/// A fault gets this much, aligned. One that continues a sweep gets twice as much as the last, up to the second size.
+/// A fault gets this much, aligned. One that continues a sweep gets twice as much as the last, up to [`MAX_READ_BYTES`].
 const CHUNK_BYTES: usize = 8 * PAGE_BYTES;
-pub(crate) const MAX_READ_BYTES: usize = 8 * CHUNK_BYTES;
 
 /// Why a child cannot go on.
 pub(crate) struct Ending(pub String);
@@ -155,30 +155,34 @@ impl Memory {
                 "has touched far memory that the C library had used before it could be fetched",
             ));
         } else if self.inherited.contains(&page) || self.windowed.contains(&page) {
-            let is_at_hand = self.windowed.contains(&page) && snapshot.has(&chunk);
+            let bytes = if start == self.last_read.end { 2 * self.last_read.len() } else { CHUNK_BYTES };
+            let line_end = (start + 1).next_multiple_of(LINE_BYTES);
+            let wanted = start..line_end.min(start + bytes.min(MAX_READ_BYTES));
+            // A sibling may have been here before.
+            let at_hand = [&wanted, &chunk].into_iter().find(|it| self.windowed.contains(&page) && snapshot.has(it));
             let map = |part| userfault.fill(&part, Filling::File).is_ok();
-            if !is_at_hand || !self.parts(&self.windowed, &chunk).into_iter().all(map) {
-                let bytes = if start == self.last_read.end { 2 * self.last_read.len() } else { CHUNK_BYTES };
-                let line_end = (start + 1).next_multiple_of(LINE_BYTES);
-                self.last_read = start..line_end.min(start + bytes.min(MAX_READ_BYTES));
-                return Ok(Some(self.last_read.clone()));
+            let mapped = at_hand.filter(|range| self.parts(&self.windowed, range).into_iter().all(map));
+            self.last_read = mapped.unwrap_or(&wanted).clone();
+            if mapped.is_none() {
+                return Ok(Some(wanted));
             }
+            userfault.wake(&self.last_read);
+            return Ok(None);
         }
         userfault.wake(&chunk);
         Ok(None)
     }
 
-    /// Maps what has been read of the snapshot, through a window of at most `window_bytes`.
+    /// Maps what has been read of the snapshot, from the window if `put_in_window` says that it is there.
     pub fn deliver(
         &self,
         (range, bytes): (Range<usize>, &[u8]),
         userfault: &Userfault,
-        snapshot: &mut Snapshot,
-        window_bytes: usize,
+        put_in_window: impl FnOnce() -> bool,
     ) -> Result<(), Ending> {
         let mut to_copy = self.parts(&self.inherited, &range);
         let windowed = self.parts(&self.windowed, &range);
-        let is_in_window = !windowed.is_empty() && snapshot.put(&range, bytes, window_bytes);
+        let is_in_window = !windowed.is_empty() && put_in_window();
         to_copy
             .extend(windowed.into_iter().filter(|part| !is_in_window || userfault.fill(part, Filling::File).is_err()));
         for part in to_copy {

@@ -9,6 +9,7 @@
 //! **Invariant: a child gets no key, and can ask only for its own snapshot.**
 
 mod alarm;
+mod allowances;
 mod copies;
 mod descendants;
 mod heap;
@@ -22,7 +23,7 @@ mod rereads;
 mod rescue;
 mod snapshot;
 mod userfault;
-mod windows;
+mod window;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -60,6 +61,8 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 const PAUSE_FACTOR: u32 = 20;
 /// One descendant has this many of its messages or events heard at a time.
 const TURN: usize = 64;
+/// The most that is read for one fault.
+const MAX_READ_BYTES: usize = 256 << 10;
 
 struct Guardian {
     settings: Settings,

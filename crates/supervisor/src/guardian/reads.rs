@@ -88,12 +88,14 @@ impl Guardian {
         let Some(one) = self.descendants.get(&read.descendant) else { return Ok(()) };
         let Some(userfault) = &one.userfault else { return Ok(()) };
         self.job_state.windows.activity.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        let mut snapshot = one.snapshot.borrow_mut();
-        if !snapshot.has(&read.range) {
-            snapshot.rereads.note_fetch(&read.range, self.window_bounds());
-        }
-        let window_bytes = self.window_bytes(&snapshot);
-        one.memory.deliver((read.range, bytes), userfault, &mut snapshot, window_bytes)
+        let snapshot = one.snapshot.borrow();
+        let put_in_window = || {
+            let Some(mut window) = snapshot.window.as_ref().map(|window| window.borrow_mut()) else { return false };
+            self.note_fetch(&mut window, snapshot.fork, &read.range);
+            let room_bytes = self.room_bytes(&window);
+            window.put(&read.range, bytes, room_bytes)
+        };
+        one.memory.deliver((read.range.clone(), bytes), userfault, put_in_window)
     }
 
     pub(crate) fn begin_sync(&mut self, sync: Sync, mut effort: Effort) {

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-/// A window is starved once it has fetched its bytes this many times over. Until then its share may yet rise.
+use super::MAX_READ_BYTES;
+
+/// A window is starved once its fetches have cost as much as this many sweeps of its bytes. Until then its share may yet rise.
 const STARVING_ROUNDS: u64 = 5;
 
 /// The bounds under which a window is filled.
@@ -22,7 +24,8 @@ pub(super) struct Rereads {
     budget_bytes: u64,
     addresses: RangeSet<usize>,
     distinct_bytes: u64,
-    fetched_bytes: u64,
+    /// What it has fetched. A repeated fetch counts as the largest, since it takes a round trip all the same.
+    cost_bytes: u64,
     has_starved: bool,
 }
 
@@ -31,10 +34,11 @@ impl Rereads {
         if !self.is_within(bounds) {
             *self = Self { budget_bytes: bounds.budget_bytes, ..Self::default() };
         }
-        self.distinct_bytes += self.addresses.gaps(range).map(|gap| gap.len() as u64).sum::<u64>();
-        self.fetched_bytes += range.len() as u64;
+        let new_bytes: u64 = self.addresses.gaps(range).map(|gap| gap.len() as u64).sum();
+        self.distinct_bytes += new_bytes;
+        self.cost_bytes += if new_bytes == 0 { MAX_READ_BYTES } else { range.len() } as u64;
         self.addresses.insert(range.clone());
-        self.has_starved |= self.fetched_bytes >= STARVING_ROUNDS * self.distinct_bytes;
+        self.has_starved |= self.cost_bytes >= STARVING_ROUNDS * self.distinct_bytes;
     }
 
     pub fn is_starved(&self, bounds: Bounds) -> bool {
@@ -50,12 +54,25 @@ impl Rereads {
 mod tests {
     use super::*;
 
-    const BOUNDS: Bounds = Bounds { budget_bytes: 400, most_bytes: 100 };
+    const MIB: u64 = 1 << 20;
+    const BOUNDS: Bounds = Bounds { budget_bytes: 400 * MIB, most_bytes: 100 * MIB };
 
-    fn after_sweeps(count: u64, bytes: usize) -> Rereads {
+    fn after_passes(count: u64, mib: usize, read_bytes: usize) -> Rereads {
         let mut rereads = Rereads::default();
-        (0..count).flat_map(|_| 0..bytes).for_each(|at| rereads.note_fetch(&(at..at + 1), BOUNDS));
+        for at in (0..count).flat_map(|_| (0..mib << 20).step_by(read_bytes)) {
+            rereads.note_fetch(&(at..at + read_bytes), BOUNDS);
+        }
         rereads
+    }
+
+    fn after_sweeps(count: u64, mib: usize) -> Rereads {
+        after_passes(count, mib, MAX_READ_BYTES)
+    }
+
+    #[test]
+    fn a_window_that_fetches_in_small_reads_is_starved_sooner() {
+        assert!(!after_passes(1, 100, MAX_READ_BYTES / 8).is_starved(BOUNDS));
+        assert!(after_passes(2, 100, MAX_READ_BYTES / 8).is_starved(BOUNDS));
     }
 
     #[test]
@@ -67,6 +84,6 @@ mod tests {
 
     #[test]
     fn a_starved_window_obeys_a_new_budget() {
-        assert!(!after_sweeps(50, 50).is_starved(Bounds { budget_bytes: 300, most_bytes: 75 }));
+        assert!(!after_sweeps(50, 50).is_starved(Bounds { budget_bytes: 300 * MIB, most_bytes: 75 * MIB }));
     }
 }

@@ -25,6 +25,12 @@ fn starved_workers_get_a_least_cache_and_the_job_says_that_it_is_over_its_budget
     job.finish().success();
 }
 
+#[test]
+fn siblings_read_their_own_snapshots_whether_or_not_those_agree() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("workers/siblings.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=64MiB"], program.stock).success(), "right\n");
+}
+
 fn overwrites(how: &str, last_words: &str) {
     let (cluster, program) = (Cluster::start(4, "512MiB"), Program::compile("workers/overwrites.c", &["-pthread"]));
     let output = cluster.run(&["--local-memory=96MiB"], program.stock).arg(how).success();

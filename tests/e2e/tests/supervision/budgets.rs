@@ -114,12 +114,32 @@ fn children_that_keep_reading_a_part_of_their_parents_heap_come_to_hold_it() {
 }
 
 #[test]
+fn a_pool_that_keeps_reading_a_part_of_its_parents_heap_holds_that_once() {
+    let mut holder = Holder::start(&["--local-memory=320MiB"]);
+    holder.hold("table 400");
+    // Eight copies would take 512 MiB.
+    holder.hold("pool 8");
+    wait_until("the job to fit", || holder.size_mib() <= 320);
+    holder.job.finish().success();
+}
+
+#[test]
+fn children_that_have_reread_much_and_now_sleep_give_that_up() {
+    let mut holder = Holder::start(&["--local-memory=288MiB"]);
+    holder.hold("table 400");
+    // Each reads another part, so this ends only once they have gone beyond the budget.
+    holder.hold("slices 4");
+    wait_until("the job to fit", || holder.size_mib() <= 288);
+    holder.job.finish().success();
+}
+
+#[test]
 fn workers_that_write_over_their_parents_heap_keep_to_the_budget_together() {
     // The workers' copies need as much room again as the table.
-    let mut holder = Holder::start_on(Cluster::start(5, "640MiB"), &["--local-memory=720MiB"]);
+    let mut holder = Holder::start_on(Cluster::start(5, "640MiB"), &["--local-memory=640MiB"]);
     holder.hold("table 456");
     holder.hold("writers 12");
-    wait_until("the job to fit", || holder.size_mib() <= 720);
+    wait_until("the job to fit", || holder.size_mib() <= 640);
     holder.job.finish().success();
 }
 

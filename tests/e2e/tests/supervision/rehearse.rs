@@ -64,14 +64,11 @@ fn mib_on_the_link(said: &str) -> f64 {
 
 #[test]
 fn a_forecasts_link_carries_what_a_forked_child_reads() {
-    // The child begins slowly, or the job could meet tests/bugs/reading-child-passes-the-budget, and get no forecast.
     let job = "import os, time
 kept = b'x' * (300 << 20)
 time.sleep(3)
 if os.fork(): os.wait()
-else:
-    for mib in range(100): kept.find(b'y', mib << 20, mib + 1 << 20), time.sleep(0.05)
-    for _ in range(4): kept.find(b'y')";
+else: [kept.find(b'y') for _ in range(4)]";
     let said = rehearse(&["--local-memory=160MiB", "--scale=2", "/usr/bin/python3", "-c", job]).success();
     assert!(mib_on_the_link(&said) >= 2.0 * 5.0 * 140.0, "{said}");
 }

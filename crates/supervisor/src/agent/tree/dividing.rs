@@ -115,7 +115,9 @@ impl Tree {
     /// Leaves `spare_bytes` to nobody. A process that has no share yet waits for one, and gets it only if it `may_grow`.
     fn set_shares(&mut self, mut spare_bytes: u64, may_grow: bool) {
         let (mut others_bytes, mut local_bytes) = if self.settings.has_far_children {
-            (self.locals.unwindowed_bytes(), self.locals.further_bytes())
+            // A window may take only the room that has become free, and children are measured later than their parent evicts.
+            let inherited_bytes = self.job_state.windows.inherited_bytes.load(SeqCst);
+            (self.locals.unwindowed_bytes().max(inherited_bytes), self.locals.further_bytes())
         } else {
             (0, 0)
         };
