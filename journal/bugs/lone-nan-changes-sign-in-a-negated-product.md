@@ -26,7 +26,28 @@
 - **Test:** `a_lone_nan_in_a_negated_product…` in `tests/e2e/tests/tuning/sameness.rs`. Six of its loops were seen to differ at `-O2` without this.
 - **Cost:** optimised code has the same instructions or fewer. Tuned `-O0` code keeps its `xorpd`s, and a module of it with a negation is compiled once more during tuning. Neither was timed.
 - **What is left:**
-  - The code generator moves a negation into a constant, as in `-3 / a * -b`, only if nothing else in the block uses that. So it does in a vector loop and in a tail, and not in an unrolled loop.
-    Only the assembly can tell, and we do not ask it. [`tuned-negation-meets-a-constant`](../../tests/bugs/tuned-negation-meets-a-constant/run) shows that.
+  - [Beside a constant](#a-negation-beside-a-constant), the rows for which the stock build differs from its own main loop, and one random loop in 672.
   - A negation makes a second kind of NaN. Where that meets the first, [the limits for two kinds](../nans-follow-the-stock-loop.md#what-is-left) hold.
   - By reading: at `-O0`, a -1 that comes from a variable or an argument can still make a negation of a product.
+
+## A negation beside a constant
+
+- **Found by:** the random programs above.
+- **How it showed:** with a NaN in `b`, a tuned `out[i] = -3 / a[i] * -b[i]` gave `-nan` in each such row, and the stock build in none. Other loops differed the other way.
+- **Cause:** the code generator negates the constant in place of `b`, but only if nothing else in the block uses that constant. So it does in a vector loop and in a tail, and not in an unrolled loop.
+  No rule on the IR can tell, and a rewritten loop is unrolled otherwise.
+- **Fix:** [the stock build's assembly is asked](../../crates/pass/src/stock_order/negations.rs), as it is for [two NaNs](../nans-follow-the-stock-loop.md): has the product's main loop an `xor` on one of its lines?
+  The answer is a note on the negation. In a rewritten function, one that was kept lies between empty assembly. One that was absorbed becomes "negate unless it is a NaN".
+
+  | Option for an absorbed one | Verdict |
+  |---|---|
+  | Negate the constant at once, when the assembly is read | Not built. Functions that are never rewritten would change too, in the copies that are right today |
+  | Negate the constant just before the rewriting | Not built. The plan names instructions by their places |
+  | One note to drop the negation, and one to negate the constant | Not built. If a pass dropped only one, every number would have the wrong sign |
+  | Multiply by -1, in assembly | Not built. That flushes a denormal number if the program has asked for that of results alone |
+  | **A comparison and a selection** | Chosen. A lost note leaves the old behaviour, and no number but a NaN can change |
+
+- **Measured** on 28 new random programs of 24 loops, each with a constant, a negation and one kind of NaN. The flags were `-O1`, `-O2`, `-O3` with AVX2 or `-march=native`, `-Os`, `-mfma`, `-fno-vectorize` and `-flto=thin`.
+  **41 of the 672 loops differed before, and one does now:** `out[i] += (-a[i] / b[at[i]]) / (c[i] / -3)`, at `-O3 -march=native`. It did before too, and was not looked into. These runs were local.
+- **Test:** three more loops in `a_lone_nan_in_a_negated_product…`. Two were seen to differ without the fix, one each way.
+- **Cost:** that comparison and selection, in a rewritten loop that has such a negation. A module with one is compiled once more during tuning. Neither was timed.

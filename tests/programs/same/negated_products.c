@@ -22,6 +22,9 @@ LOOP(negated_term, out[i] = b[i] * b[i] - a[at[i]])
 LOOP(both_negated, out[i] -= -k - a[at[i]] * b[i])
 LOOP(minus_one, out[i] = b[i] / (-1 * a[at[i]]))
 LOOP(two_factors, out[i] -= a[at[i]] * b[i])
+LOOP(constant_takes_negation, out[i] = -3 / b[i] * -a[i])
+LOOP(constant_beside_gather, out[i] = -3 / b[i] * -a[at[i]])
+LOOP(constant_in_divisor, out[at[i]] = -a[i] / (0.7 * b[i]))
 
 int main(int argc, char **argv) {
     rows = atol(argv[1]);
@@ -30,7 +33,7 @@ int main(int argc, char **argv) {
     for (size_t i = 0; i < rows; i++) a[i] = i % 8 ? 1.5 : NAN, b[i] = i % 5 + 1, at[i] = i / 64 * 64 + i * 37 % 64;
     void (*const loops[])(const double *, const double *, const unsigned *, double, double *) = {
         gathered, columns, four_factors, quotient, scattered, two_products, square, negated_term, both_negated, minus_one,
-        two_factors,
+        two_factors, constant_takes_negation, constant_beside_gather, constant_in_divisor,
     };
     for (size_t loop = 0; loop < sizeof loops / sizeof *loops; loop++) {
         for (size_t i = 0; i < rows; i++) out[i] = 100;

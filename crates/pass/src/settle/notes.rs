@@ -14,6 +14,11 @@ const NEGATION: &str = "negation";
 /// Says that a negation is an instruction of its own, as all are in unoptimised code. It then changes the sign of a NaN.
 pub const UNFOLDED: &str = "farside.unfolded";
 
+/// Says of a negation beside a constant factor that it is an instruction in the stock build's main loop.
+pub const KEPT: &str = "farside.kept";
+/// Says of one that the constant is negated there instead, so that a NaN keeps its sign.
+pub const ABSORBED: &str = "farside.absorbed";
+
 /// Whether a value is a negation that the stock build may have made part of the operation that uses it.
 pub fn may_be_folded(value: Value) -> bool {
     value.opcode() == Some(Opcode::LLVMFNeg) && !value.has_metadata(UNFOLDED)

@@ -8,6 +8,8 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use llvm_sys::LLVMRealPredicate::LLVMRealUNO;
+
 use super::extremes::may_be_nan;
 use super::notes;
 use crate::ir::{Builder, Function, Opcode, Type, Unit, Update, Value};
@@ -40,6 +42,7 @@ impl Module {
 
 fn hide_operations(unit: Unit) {
     let mut vector_forms = Vec::new();
+    in_versions(unit).into_iter().flat_map(Function::instructions).for_each(follow_fate);
     let versioned: HashSet<_> = in_versions(unit).into_iter().flat_map(Function::instructions).collect();
     // Code that the stock build did not optimise is optimised now, with or without versions.
     let instructions = unit.definitions().into_iter().flat_map(Function::instructions);
@@ -76,6 +79,23 @@ fn hide_operations(unit: Unit) {
         builder.call(form, &form.parameters().into_iter().map(|it| it.ty().zero()).collect::<Vec<_>>());
     }
     builder.ret(None);
+}
+
+/// Makes a negation beside a constant do to a NaN what it [does in the stock build](crate::stock_order), however it is compiled from here on.
+fn follow_fate(operation: Value) {
+    // A fused instruction may take it in.
+    if !notes::may_be_folded(operation) || operation.users().into_iter().any(is_fused) {
+        return;
+    }
+    if operation.has_metadata(notes::KEPT) {
+        operation.add_flag(notes::UNFOLDED);
+    } else if operation.has_metadata(notes::ABSORBED) {
+        // The constant may be out of reach by now, as a rewritten loop has other blocks.
+        let (builder, number) = (Builder::before(operation), operation.operand(0));
+        let is_nan = builder.compare_floats(LLVMRealUNO, number, number);
+        operation.replace_uses_with(builder.select(is_nan, number, builder.negate(number)));
+        operation.erase();
+    }
 }
 
 /// The functions with versions, and those that may yet be inlined into some of their versions and not into others.

@@ -129,25 +129,42 @@ impl<'a> Listing<'a> {
 
     /// Whether anything is computed on a line.
     pub fn has_line(&self, line: u32) -> bool {
-        self.by_line.get(&line).into_iter().flatten().any(|&at| !self.instructions[at].is_move())
+        self.on_line(line).any(|at| !self.instructions[at].is_move())
     }
 
-    /// The sources of the first and the second operand of each instruction for an operation, in the loop that does most of its work:
-    /// of the deepest ones, that which takes the most numbers in a round.
+    /// The sources of the first and the second operand of each instruction for an operation, in its [main loop](Self::in_main_loop).
     pub fn main_operands(&self, line: u32, kind: Kind) -> impl Iterator<Item = [HashSet<Source>; 2]> {
+        let rivals = move |at: usize| self.instructions[at].rivals(kind);
+        let copies = self.in_main_loop(self.on_line(line).filter(|&at| rivals(at).is_some()));
+        copies.into_iter().filter_map(move |at| Some(rivals(at)?.map(|place| self.sources(at, place))))
+    }
+
+    /// Whether a sign is flipped on one of these lines, in their [main loop](Self::in_main_loop). `None` if that cannot be told.
+    pub fn main_loop_negates(&self, lines: &[u32]) -> Option<bool> {
+        let computing = lines.iter().flat_map(|&line| self.on_line(line)).filter(|&at| self.instructions[at].scales());
+        let main = self.instructions[*self.in_main_loop(computing).first()?].in_loop;
+        let negates_on =
+            |line| self.on_line(line).map(|at| &self.instructions[at]).any(|it| it.in_loop == main && it.negates());
+        let negates = lines.iter().copied().any(negates_on);
+        (main.1 > 0 && (negates || !negates_on(0))).then_some(negates)
+    }
+
+    fn on_line(&self, line: u32) -> impl Iterator<Item = usize> {
+        self.by_line.get(&line).into_iter().flatten().copied()
+    }
+
+    /// Those of some instructions that lie in the loop which does most of their work: of the deepest ones, that which takes the most
+    /// numbers in a round.
+    fn in_main_loop(&self, instructions: impl Iterator<Item = usize>) -> Vec<usize> {
         let mut loops = HashMap::<_, Vec<_>>::new();
-        for &at in self.by_line.get(&line).into_iter().flatten() {
-            let instruction = &self.instructions[at];
-            if let Some(rivals) = instruction.rivals(kind) {
-                loops.entry(instruction.in_loop).or_default().push((at, rivals));
-            }
+        for at in instructions {
+            loops.entry(self.instructions[at].in_loop).or_default().push(at);
         }
         let main = loops.into_iter().max_by_key(|((_, depth), copies)| {
-            let bits: usize = copies.iter().map(|&(at, _)| self.instructions[at].vector_bits).sum();
-            (*depth, bits, copies.len(), copies[0].0)
+            let bits: usize = copies.iter().map(|&at| self.instructions[at].vector_bits).sum();
+            (*depth, bits, copies.len(), copies[0])
         });
-        let copies = main.map(|(_, copies)| copies).unwrap_or_default();
-        copies.into_iter().map(|(at, rivals)| rivals.map(|place| self.sources(at, place)))
+        main.map(|(_, copies)| copies).unwrap_or_default()
     }
 
     /// Follows an operand of the instruction `at` back along every path, through all moves.
@@ -208,6 +225,16 @@ impl<'a> Instruction<'a> {
             [three, two, _] if is_fused("231") => Some([two, three]),
             _ => None,
         }
+    }
+
+    /// Whether it multiplies or divides.
+    fn scales(&self) -> bool {
+        ["muls", "mulp", "divs", "divp"].iter().any(|start| self.name.starts_with(start))
+    }
+
+    /// Whether it may flip a sign. An `xor` of a register with itself only clears that.
+    fn negates(&self) -> bool {
+        self.name.contains("xor") && self.operands.first() != self.operands.get(1)
     }
 
     fn writes(&self, place: Place) -> bool {

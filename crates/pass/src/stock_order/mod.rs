@@ -8,11 +8,13 @@
 //! The answer is [noted](notes) on the operation, and [the versions of a loop](Module::optimise_versions) then all follow it.
 
 mod assembly;
+mod negations;
 mod steps;
 
 use llvm_sys::LLVMRealPredicate::LLVMRealOLT;
 
 use self::assembly::Listing;
+use self::negations::OpenNegation;
 use self::steps::Step;
 use crate::frames::frozen::freeze;
 use crate::ir::{Builder, Function, Opcode, Value};
@@ -33,7 +35,7 @@ pub struct StockBuild {
     pub optimises: bool,
 }
 
-/// Whether two NaNs may meet in any of a module's sums and products, or its unoptimised code has a negation.
+/// Whether two NaNs may meet in any of a module's sums and products, or it has a negation that only the stock build can settle.
 pub fn has_open_orders(module: &Module) -> bool {
     let keeps_negation = |function: Function| {
         function.attribute("optnone").is_some()
@@ -44,6 +46,7 @@ pub fn has_open_orders(module: &Module) -> bool {
 
 fn has_open_order(function: Function) -> bool {
     function.instructions().into_iter().any(|operation| !Kind::all_of(operation).is_empty())
+        || !OpenNegation::all_in(function).is_empty()
 }
 
 /// Notes the stock build's choice on each operation for which the `assembly` of the module's [`numbered_copy`] shows one.
@@ -64,7 +67,9 @@ pub fn note_stock_orders(module: &Module, stock: &StockBuild, assembly: &str) {
             }
         }
     }
-    if !stock.optimises {
+    if stock.optimises {
+        negations::note_fates(module.unit(), &listing);
+    } else {
         module.unit().definitions().into_iter().flat_map(Function::instructions).for_each(keep_signs);
     }
 }
