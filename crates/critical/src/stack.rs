@@ -121,9 +121,11 @@ fn map() -> usize {
     );
     // SAFETY: the mapping is new.
     unsafe {
-        let guard = libc::syscall(libc::SYS_mmap, 0_usize, GUARD_BYTES + STACK_BYTES, access, flags, -1, 0_usize);
+        // The stack is opened, and not the guard closed, as the gate would stop that call of each new program.
+        let guard =
+            libc::syscall(libc::SYS_mmap, 0_usize, GUARD_BYTES + STACK_BYTES, libc::PROT_NONE, flags, -1, 0_usize);
         if let Ok(guard) = usize::try_from(guard)
-            && libc::syscall(libc::SYS_mprotect, guard, GUARD_BYTES, libc::PROT_NONE) == 0
+            && libc::syscall(libc::SYS_mprotect, guard + GUARD_BYTES, STACK_BYTES, access) == 0
         {
             let top = guard + GUARD_BYTES + STACK_BYTES;
             let last_word = top - size_of::<usize>();

@@ -3,6 +3,8 @@
 //! It looks at the call's number first, so the kernel can tell in advance that most numbers are always allowed, and
 //! does not run it for those.
 
+use std::collections::BTreeSet;
+use std::ffi::c_long;
 use std::io;
 use std::mem::offset_of;
 use std::ops::Range;
@@ -12,7 +14,7 @@ use farside_abi::{FAR_RANGE, PAGE_BYTES};
 use libc::{
     BPF_ABS, BPF_ADD, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC, BPF_RET, BPF_TAX,
 };
-use libc::{BPF_K, BPF_OR, BPF_RSH, BPF_W, BPF_X, seccomp_data, sock_filter};
+use libc::{BPF_JA, BPF_K, BPF_OR, BPF_RSH, BPF_W, BPF_X, seccomp_data, sock_filter};
 use rustix::process::{Resource, getrlimit};
 
 use crate::addresses::{EXECUTABLES, LOW_ADDRESSES, USUAL_LIBRARIES, main_stacks};
@@ -72,30 +74,40 @@ enum Step {
 }
 
 pub(crate) fn compile() -> Vec<sock_filter> {
-    let instruction_pointer = offset_of!(seccomp_data, instruction_pointer);
     let (mut program, c_library) = (Vec::new(), CLibrary::locate());
     append_merging(&mut program);
     append_foreign(&mut program);
     append_start(&mut program);
-    for &(number, when) in RULES {
-        let is_this_call = || {
-            vec![
-                load_word(offset_of!(seccomp_data, nr)),
-                Step::Require(BPF_JEQ, number.try_into().expect("a call's number is small"), true),
-            ]
-        };
-        let mut allow = is_this_call();
-        allow.extend([load_word(instruction_pointer), Step::Require(BPF_JEQ, low(RETURN_ADDRESS), true)]);
-        allow.extend([load_word(instruction_pointer + 4), Step::Require(BPF_JEQ, high(RETURN_ADDRESS), true)]);
-        append(&mut program, &allow, libc::SECCOMP_RET_ALLOW);
+    // Each number's rules end in a verdict, so other calls pass them in one jump, with their number still loaded.
+    program.push(instruction(BPF_LD | BPF_W | BPF_ABS, low(offset_of!(seccomp_data, nr)), 0, 0));
+    for number in BTreeSet::from_iter(RULES.iter().map(|&(number, _)| number)) {
+        let rules = compile_rules_of(number, &c_library);
+        program.push(instruction(BPF_JMP | BPF_JEQ, number.try_into().expect("a call's number is small"), 1, 0));
+        program.push(instruction(BPF_JMP | BPF_JA, low(rules.len()), 0, 0));
+        program.extend(rules);
+    }
+    append(&mut program, &[], libc::SECCOMP_RET_ALLOW);
+    program
+}
+
+/// Decides a call that is known to have this `number`.
+fn compile_rules_of(number: c_long, c_library: &CLibrary) -> Vec<sock_filter> {
+    let (mut program, caller) = (Vec::new(), offset_of!(seccomp_data, instruction_pointer));
+    let is_bypass = [
+        load_word(caller),
+        Step::Require(BPF_JEQ, low(RETURN_ADDRESS), true),
+        load_word(caller + 4),
+        Step::Require(BPF_JEQ, high(RETURN_ADDRESS), true),
+    ];
+    append(&mut program, &is_bypass, libc::SECCOMP_RET_ALLOW);
+    for &(_, when) in RULES.iter().filter(|rule| rule.0 == number) {
         let callers = if when.spares_the_c_library() {
-            vec![from_elsewhere(&c_library.page_offsets(number)), steps(When::InExecutable, &c_library)]
+            vec![from_elsewhere(&c_library.page_offsets(number)), steps(When::InExecutable, c_library)]
         } else {
             vec![Vec::new()]
         };
         for caller in callers {
-            let mut stop = is_this_call();
-            stop.extend(steps(when, &c_library).into_iter().chain(caller));
+            let stop = Vec::from_iter(steps(when, c_library).into_iter().chain(caller));
             append(&mut program, &stop, libc::SECCOMP_RET_USER_NOTIF);
         }
     }
@@ -266,8 +278,6 @@ fn steps(when: When, c_library: &CLibrary) -> Vec<Step> {
 
 /// Adds a rule that returns `action` if all that its steps require holds.
 fn append(program: &mut Vec<sock_filter>, steps: &[Step], action: u32) {
-    let instruction =
-        |code: u32, k, jt, jf| sock_filter { code: code.try_into().expect("a code has 16 bits"), jt, jf, k };
     for (index, step) in steps.iter().enumerate() {
         let to_next_rule = u8::try_from(steps.len() - index).expect("a rule is short");
         program.push(match *step {
@@ -278,6 +288,10 @@ fn append(program: &mut Vec<sock_filter>, steps: &[Step], action: u32) {
         });
     }
     program.push(instruction(BPF_RET, action, 0, 0));
+}
+
+fn instruction(code: u32, k: u32, jt: u8, jf: u8) -> sock_filter {
+    sock_filter { code: code.try_into().expect("a code has 16 bits"), jt, jf, k }
 }
 
 fn load_word(offset: usize) -> Step {

@@ -12,7 +12,7 @@ use rustix::fs::{FileType, OFlags, makedev};
 use crate::allocation::allocators;
 use crate::c_library::environment::{self, Arrival, Strings};
 use crate::c_library::glibc::{end_job, exit_now, next, read_text, set_errno};
-use crate::c_library::{bindings, caller, destructors, jumps, limits, sanitizers, symbols, usual_addresses};
+use crate::c_library::{bindings, caller, destructors, diversion, jumps, limits, sanitizers, symbols, usual_addresses};
 use crate::fork;
 use crate::job::{self, Job, descriptors, dormancy};
 use crate::signalling::signals;
@@ -63,7 +63,7 @@ fn choose_mode() -> Result<(), Box<dyn Error>> {
     match arrival {
         Some(Arrival::First(handover)) => start_first_process(handover)?,
         Some(Arrival::Child(call)) => match ask_to_begin(&call) {
-            Some(welcome) => begin_step(welcome)?,
+            Some((welcome, status)) => begin_step(welcome, &status)?,
             None => limits::stay_local(),
         },
         None => {}
@@ -89,7 +89,7 @@ fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
     limits::adopt_ceiling()?;
     descriptors::open_shelter();
     let admission = environment::HANDOVER.get_or_init(|| handover.sheltered()).connect()?;
-    let (job_state, filters) = (admission.job_state, sandboxes::count_filters());
+    let (job_state, filters) = (admission.job_state, sandboxes::count_filters(&own_status()));
     stepping_down::prepare(job_state);
     job_state.filters.fetch_max(filters, SeqCst);
     // One is the gate's.
@@ -104,8 +104,9 @@ fn start_first_process(handover: Handover) -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// `None` if the step has to run without the runtime. It is named by the agent if it grows large.
-fn ask_to_begin(call: &farside_launch::Call) -> Option<Welcome> {
+/// Returns the agent's answer and the step's [status](own_status). `None` if the step has to run without the runtime. It is named by the
+/// agent if it grows large.
+fn ask_to_begin(call: &farside_launch::Call) -> Option<(Welcome, String)> {
     let may_ask = job::check_addresses().is_ok() && descriptors::has_room_for_shelter();
     // Whoever gets an answer holds the job's port open from then on.
     let Some(welcome) = may_ask.then(|| call.make(Wish::Begin, Welcome::receive).ok()).flatten() else {
@@ -113,16 +114,22 @@ fn ask_to_begin(call: &farside_launch::Call) -> Option<Welcome> {
         return None;
     };
     limits::adopt_jobs_ceiling(welcome.job_state.gatekeeper.load(SeqCst));
-    is_unconfined(welcome.job_state).then_some(welcome)
+    let status = own_status();
+    is_unconfined(welcome.job_state, &status).then_some((welcome, status))
+}
+
+/// What the kernel says of this process. That takes it some time, so a step asks only once.
+fn own_status() -> String {
+    read_text(c"/proc/self/status")
 }
 
 /// Whether this child's seccomp filters and limits on memory let a runtime start.
-fn is_unconfined(job_state: &SharedJobState) -> bool {
-    sandboxes::count_filters() <= job_state.filters.load(SeqCst) && limits::allow_a_start()
+fn is_unconfined(job_state: &SharedJobState, status: &str) -> bool {
+    sandboxes::count_filters(status) <= job_state.filters.load(SeqCst) && limits::allow_a_start()
 }
 
 /// Prepares a step for a heap that it may never need. Until then it is [dormant](dormancy).
-fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
+fn begin_step(welcome: Welcome, status: &str) -> Result<(), Box<dyn Error>> {
     let job_state = welcome.job_state;
     farside_gate::prepare_without_threads(job_state.gatekeeper.load(SeqCst))?;
     let start = limits::Start::begin();
@@ -133,22 +140,21 @@ fn begin_step(welcome: Welcome) -> Result<(), Box<dyn Error>> {
         farside_gate::abandon_preparation();
         return Ok(());
     }
-    prepare_program(job_state, false)?;
-    dormancy::begin(welcome, start_step, pthread::is_only_thread);
-    start.finish();
-    fork::become_forked_child();
-    job::allow_worker();
-    stand_in_for_glibc();
+    diversion::in_one_go(|| {
+        prepare_program(job_state, false)?;
+        dormancy::begin(welcome, start_step, pthread::is_only_thread);
+        start.finish();
+        fork::become_forked_child();
+        job::allow_worker();
+        stand_in_for_glibc();
+        Ok::<_, Box<dyn Error>>(())
+    })?;
     // The agent follows a job that one of its steps submits by that step's process slot.
     // The gatekeeper cannot hand a bare call back to a step that has another tracer.
-    if job::program_name() == "farside" || is_traced() {
+    if job::program_name() == "farside" || !status.contains("\nTracerPid:\t0\n") {
         job::become_worker();
     }
     Ok(())
-}
-
-fn is_traced() -> bool {
-    !read_text(c"/proc/thread-self/status").contains("\nTracerPid:\t0\n")
 }
 
 /// What every program of a job needs before it has a heap.
@@ -235,7 +241,7 @@ fn start_child(invitation: &Invitation, start: impl FnOnce(Admission) -> Result<
         ));
     }
     let _signals = farside_cache::SignalMask::block();
-    let can_be_far = dormancy::job_state().is_some_and(is_unconfined)
+    let can_be_far = dormancy::job_state().is_some_and(|job_state| is_unconfined(job_state, &own_status()))
         && children::has_addresses()
         && job::has_addresses_for_a_cache()
         && children::can_have_threads()

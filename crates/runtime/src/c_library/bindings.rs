@@ -26,7 +26,7 @@ pub(crate) fn keep_imports_in_glibc() {
 /// Only the malloc family stays in front, since some blocks must be local whoever allocates the rest.
 pub(crate) fn yield_to_later_libraries() {
     let (glibc, ours) = (Library::glibc(), Library::ours());
-    if !ours.precedes(glibc) {
+    if !ours.precedes(glibc) || !symbols::has_rivals() {
         return;
     }
     let is_contested =

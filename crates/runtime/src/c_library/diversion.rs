@@ -10,6 +10,7 @@
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
 use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock, PoisonError};
 
 use farside_abi::PAGE_BYTES;
@@ -46,6 +47,8 @@ struct Diversion {
 static DIVERSION: OnceLock<Diversion> = OnceLock::new();
 /// The address of the function that is [wrapped](wrap), and how it began.
 static WRAPPED: OnceLock<(usize, [u8; JUMP_BYTES])> = OnceLock::new();
+/// Where the code begins that is being changed [in one go](in_one_go), or 0.
+static OPEN_CODE: AtomicUsize = AtomicUsize::new(0);
 /// Where the code of each copy has begun.
 static COPIES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
 
@@ -87,8 +90,10 @@ pub(crate) fn start(target: Target) -> bool {
     if !diversion.apply(start) {
         return false;
     }
-    let code = crate::c_library::glibc::plain_code().into_iter();
-    code.filter(|code| code.len() == code_bytes).for_each(|code| _ = diversion.apply(code.start));
+    if symbols::may_have_second_c_library() {
+        let code = crate::c_library::glibc::plain_code().into_iter();
+        code.filter(|code| code.len() == code_bytes).for_each(|code| _ = diversion.apply(code.start));
+    }
     true
 }
 
@@ -168,18 +173,37 @@ pub(crate) unsafe extern "C" fn wrapped() -> c_int {
     std::arch::naked_asm!(".fill 48, 1, 0xcc")
 }
 
+/// Keeps the code of the program's own copy writable during `work`. To open and close it takes longer than any change to it.
+/// Call it before the program runs.
+pub(crate) fn in_one_go<T>(work: impl FnOnce() -> T) -> T {
+    let Some((code, _)) = Library::glibc().segment_around(symbols::in_glibc(c"execve")) else { return work() };
+    let pages = code.start - code.start % PAGE_BYTES..code.end;
+    if !protect(&pages, PROT_READ | PROT_WRITE | PROT_EXEC) {
+        return work();
+    }
+    OPEN_CODE.store(pages.start, Relaxed);
+    let result = work();
+    OPEN_CODE.store(0, Relaxed);
+    protect(&pages, PROT_READ | PROT_EXEC);
+    result
+}
+
 /// Puts `jump` at the start of the function that lies at `offset` in these pages of code.
 fn overwrite(pages: Range<usize>, offset: usize, jump: &[u8]) -> bool {
-    let protect = |protection: c_int| {
-        let call = Call::new(libc::SYS_mprotect, &[pages.start, pages.len(), protection.cast_unsigned() as usize]);
-        // SAFETY: the pages keep every right that they had.
-        unsafe { bypass(&call) }.is_ok()
-    };
-    let is_writable = protect(PROT_READ | PROT_WRITE | PROT_EXEC);
-    if is_writable {
-        // SAFETY: the mapping is private and writable, and the function is longer than the jump.
-        unsafe { ptr::with_exposed_provenance_mut::<u8>(pages.start + offset).copy_from(jump.as_ptr(), jump.len()) };
-        protect(PROT_READ | PROT_EXEC);
+    let is_open = OPEN_CODE.load(Relaxed) == pages.start;
+    if !is_open && !protect(&pages, PROT_READ | PROT_WRITE | PROT_EXEC) {
+        return false;
     }
-    is_writable
+    // SAFETY: the mapping is private and writable, and the function is longer than the jump.
+    unsafe { ptr::with_exposed_provenance_mut::<u8>(pages.start + offset).copy_from(jump.as_ptr(), jump.len()) };
+    if !is_open {
+        protect(&pages, PROT_READ | PROT_EXEC);
+    }
+    true
+}
+
+fn protect(code: &Range<usize>, protection: c_int) -> bool {
+    let call = Call::new(libc::SYS_mprotect, &[code.start, code.len(), protection.cast_unsigned() as usize]);
+    // SAFETY: the pages keep every right that they were loaded with.
+    unsafe { bypass(&call) }.is_ok()
 }

@@ -41,10 +41,10 @@ const SLACK_BYTES: u64 = 64 << 20;
 /// The soft limit of a process for which another may be about to set true ones. It limits nothing, and is below any lifted hard one.
 const UNDECIDED: u64 = LIFTED - 1;
 
-/// A limit on memory, the line of `/proc/self/status` that it applies to, and the runtime's part of that.
+/// A limit on memory, the column of `/proc/self/statm` that it applies to, and the runtime's part of that.
 struct Shifted {
     resource: Resource,
-    status_key: &'static str,
+    size_column: usize,
     shift_bytes: AtomicU64,
     ceiling: OnceLock<Ceiling>,
     /// The previous program's hard limit, if that was below its ceiling.
@@ -57,7 +57,7 @@ struct Ceiling {
     programs: [AtomicU64; 2],
 }
 
-static SHIFTED: [Shifted; 2] = [Shifted::new(RLIMIT_AS, "VmSize:"), Shifted::new(RLIMIT_DATA, "VmData:")];
+static SHIFTED: [Shifted; 2] = [Shifted::new(RLIMIT_AS, 0), Shifted::new(RLIMIT_DATA, 5)];
 /// Unless there is no ceiling.
 static PLAN: OnceLock<AddressPlan> = OnceLock::new();
 /// Whether this process has set or inherited any. If not, a filter might forbid the calls for them.
@@ -162,10 +162,10 @@ impl Ceiling {
 }
 
 impl Shifted {
-    const fn new(resource: Resource, status_key: &'static str) -> Self {
+    const fn new(resource: Resource, size_column: usize) -> Self {
         Self {
             resource,
-            status_key,
+            size_column,
             shift_bytes: AtomicU64::new(0),
             ceiling: OnceLock::new(),
             inherited_hard: AtomicU64::new(RLIM_INFINITY),
@@ -337,9 +337,11 @@ impl Start {
     }
 }
 
+/// The figure for the data includes the main stack, which a start hardly changes.
 fn measure_mappings() -> [u64; 2] {
-    let status = crate::c_library::glibc::read_text(c"/proc/self/status");
-    SHIFTED.each_ref().map(|limit| farside_launch::memory::find_bytes(&status, limit.status_key).unwrap_or(0))
+    let sizes = crate::c_library::glibc::read_text(c"/proc/self/statm");
+    let pages = |limit: &Shifted| sizes.split(' ').nth(limit.size_column)?.parse::<u64>().ok();
+    SHIFTED.each_ref().map(|limit| pages(limit).unwrap_or(0) * farside_abi::PAGE_BYTES as u64)
 }
 
 /// Starts a runtime, and leaves out of the limits what that maps.

@@ -74,7 +74,7 @@ impl Code {
 
 /// Ends the job if a copy that was loaded before the runtime started, as an auditing library's is, has not been diverted by now.
 pub(crate) fn refuse_unserved_copies() {
-    if has_undiverted_copy() {
+    if symbols::may_have_second_c_library() && has_undiverted_copy() {
         end_job(format_args!("cannot start the job beside {UNSERVED}. Unset LD_AUDIT"));
     }
 }

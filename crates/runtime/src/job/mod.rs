@@ -254,12 +254,12 @@ pub(crate) fn refuse_hidden_stores() {
 /// Call it before joining the gate, which would take the calls on whatever lies there for calls on far memory.
 pub(crate) fn check_addresses() -> Result<(), String> {
     let (start, bytes) = (FAR_BASE - MAX_POOL_BYTES, MAX_POOL_BYTES + FAR_RANGE.len() + 2 * LINE_BYTES);
-    let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
-    // SAFETY: it replaces nothing, and nobody uses it.
-    let tried = unsafe {
-        rustix::mm::mmap_anonymous(ptr::without_provenance_mut(start), bytes, ProtFlags::empty(), flags)
-            .and_then(|trial| rustix::mm::munmap(trial, bytes))
-    };
+    // The gate would stop the `munmap` of a trial mapping. This one is neither private nor shared, so it always fails, but the kernel
+    // looks at the addresses first.
+    let flags = MapFlags::FIXED_NOREPLACE;
+    // SAFETY: it maps nothing.
+    let tried =
+        unsafe { rustix::mm::mmap_anonymous(ptr::without_provenance_mut(start), bytes, ProtFlags::empty(), flags) };
     // The cache explains any other failure.
     if tried != Err(rustix::io::Errno::EXIST) {
         return Ok(());

@@ -317,7 +317,9 @@ pub(crate) fn divert_glibc() {
     unsafe {
         let mut same = zeroed::<libc::sigaction>();
         kernel_sigaction(libc::SIGSEGV, ptr::null(), &raw mut before);
-        real_sigaction(libc::SIGSEGV, ptr::null(), &raw mut same);
+        // The gate stops each call of glibc's here, so that is not asked for the action too. The kernel's mask is the first word of glibc's.
+        (same.sa_sigaction, same.sa_flags) = (before.handler, before.flags);
+        (&raw mut same.sa_mask).cast::<u64>().write(before.mask);
         real_sigaction(libc::SIGSEGV, &raw const same, ptr::null_mut());
         kernel_sigaction(libc::SIGSEGV, &raw const before, &raw mut action);
     }

@@ -11,8 +11,8 @@ use std::alloc::Layout;
 use std::cell::{Cell, UnsafeCell};
 use std::ffi::{c_int, c_long};
 use std::ptr;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
 use dlmalloc::Dlmalloc;
 use farside_abi::PAGE_BYTES;
@@ -34,6 +34,8 @@ static BASE: AtomicUsize = AtomicUsize::new(0);
 /// The size of each range.
 static SHARD_BYTES: AtomicUsize = AtomicUsize::new(0);
 static SHARDS_IN_USE: AtomicUsize = AtomicUsize::new(1);
+/// A bit for each shard that has ever been locked. To try the others' locks would copy their pages, in each step and forked child.
+static USED_SHARDS: AtomicU64 = AtomicU64::new(0);
 static SHARDS: [Shard; MAX_SHARDS] = {
     let mut shards = [const { Shard::new(0) }; MAX_SHARDS];
     let mut index = 0;
@@ -54,6 +56,7 @@ enum Locks {
 
 #[repr(align(128))]
 struct Shard {
+    index: usize,
     allocator: UnsafeCell<Mutex<Dlmalloc<Pages>>>,
     /// These are offsets in its range. Blocks below the first are of an allocator that was abandoned at a fork.
     floor: AtomicUsize,
@@ -151,7 +154,7 @@ pub(crate) unsafe fn free(block: *mut u8, bytes: usize) {
 /// Gives back what many small blocks have left free at the shards' ends.
 pub(crate) fn trim() {
     // SAFETY: it frees no block.
-    farside_critical::run(|| SHARDS.iter().for_each(|shard| _ = shard.with(|heap| unsafe { heap.trim(0) })));
+    farside_critical::run(|| Shard::used().for_each(|shard| _ = shard.with(|heap| unsafe { heap.trim(0) })));
 }
 
 /// A mapping of its own, for a large block. It is all zeros, and takes memory only where it is touched.
@@ -187,7 +190,12 @@ fn system(number: c_long, arguments: &[usize]) -> Result<usize, c_int> {
 impl Shard {
     const fn new(index: usize) -> Self {
         let allocator = UnsafeCell::new(Mutex::new(Dlmalloc::new_with_allocator(Pages(index))));
-        Self { allocator, floor: AtomicUsize::new(0), end: AtomicUsize::new(0) }
+        Self { index, allocator, floor: AtomicUsize::new(0), end: AtomicUsize::new(0) }
+    }
+
+    fn used() -> impl Iterator<Item = &'static Self> {
+        let used = USED_SHARDS.load(SeqCst);
+        (0..MAX_SHARDS).filter(move |index| used & 1 << index != 0).map(|index| &SHARDS[index])
     }
 
     /// The caller is on the runtime's stack.
@@ -197,6 +205,9 @@ impl Shard {
         if locks.load(Acquire) != Locks::Own as u8 {
             Self::check_locks(locks);
         }
+        if USED_SHARDS.load(SeqCst) & 1 << self.index == 0 {
+            USED_SHARDS.fetch_or(1 << self.index, SeqCst);
+        }
         // SAFETY: nobody writes to the cell from here on.
         work(&mut unsafe { &*self.allocator.get() }.lock())
     }
@@ -204,12 +215,12 @@ impl Shard {
     #[cold]
     fn check_locks(locks: &AtomicU8) {
         if locks.compare_exchange(Locks::Inherited as u8, Locks::BeingChecked as u8, Acquire, Relaxed).is_ok() {
-            for (index, shard) in SHARDS.iter().enumerate() {
+            for shard in Self::used() {
                 // SAFETY: every other thread of this process waits below. The old allocator is not dropped.
                 unsafe {
-                    if index == KEYS_SHARD || (*shard.allocator.get()).is_locked() {
+                    if shard.index == KEYS_SHARD || (*shard.allocator.get()).is_locked() {
                         shard.floor.store(shard.end.load(Relaxed), Relaxed);
-                        shard.allocator.get().write(Self::new(index).allocator.into_inner());
+                        shard.allocator.get().write(Self::new(shard.index).allocator.into_inner());
                     }
                 }
             }

@@ -194,8 +194,7 @@ pub(crate) fn try_inherited_filters() -> u32 {
     forbidden
 }
 
-pub(crate) fn count_filters() -> u32 {
-    let status = crate::c_library::glibc::read_text(c"/proc/self/status");
+pub(crate) fn count_filters(status: &str) -> u32 {
     status.lines().find_map(|line| line.strip_prefix("Seccomp_filters:\t")?.parse().ok()).unwrap_or(0)
 }
 

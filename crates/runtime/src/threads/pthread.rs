@@ -143,6 +143,8 @@ unsafe fn with_lasting_stack(mut attributes: pthread_attr_t) -> Result<pthread_a
         libc::pthread_attr_getstacksize(&raw const attributes, &raw mut bytes);
         let stack = bypass(&Call::new(libc::SYS_mmap, &[0, PAGE_BYTES + bytes, 0, flags, usize::MAX]))? + PAGE_BYTES;
         bypass(&Call::new(libc::SYS_mprotect, &[stack, bytes, access]))?;
+        // Each mapping makes a fork and its child's `exec` slower, and no thread of the child's uses this stack.
+        let _ = bypass(&Call::new(libc::SYS_madvise, &[stack - PAGE_BYTES, PAGE_BYTES, libc::MADV_DONTFORK as usize]));
         match libc::pthread_attr_setstack(&raw mut attributes, std::ptr::with_exposed_provenance_mut(stack), bytes) {
             0 => Ok(attributes),
             error => Err(error),

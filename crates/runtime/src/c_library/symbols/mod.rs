@@ -99,6 +99,10 @@ fn lookups() -> &'static [Lookup] {
 /// is being looked up. So it is asked only for what is there.
 pub(crate) fn next(name: &CStr) -> usize {
     let (glibc, ours) = (Library::glibc(), Library::ours());
+    // Each step looks up hundreds of names, and nearly all are found so.
+    if let Some(function) = glibc.function(name).filter(|_| !has_rivals() && ours.defines(name)) {
+        return function;
+    }
     let (mut is_later, mut definer) = (false, None);
     Library::visit_all(&mut |library| {
         if is_later && definer.is_none() && library.defines(name) {
@@ -106,7 +110,6 @@ pub(crate) fn next(name: &CStr) -> usize {
         }
         is_later |= library.base == ours.base;
     });
-    // Each step looks up hundreds of names, and nearly all are found so.
     if let Some(function) = definer.filter(|&base| base == glibc.base).and_then(|_| glibc.function(name)) {
         return function;
     }
@@ -118,6 +121,40 @@ pub(crate) fn next(name: &CStr) -> usize {
             Some(address) => address,
         }
     }
+}
+
+/// False if the C library follows this one, and no other later library defines any of our names. The first answer is kept.
+pub(crate) fn has_rivals() -> bool {
+    static HAS_RIVALS: OnceLock<bool> = OnceLock::new();
+    // A sanitizer may come back here from within the search.
+    let found = HAS_RIVALS.get().copied().unwrap_or_else(|| {
+        let (glibc, ours) = (Library::glibc(), Library::ours());
+        let (mut is_later, mut is_found) = (false, !ours.precedes(glibc));
+        Library::visit_all(&mut |library| {
+            is_found |= is_later && library.base != glibc.base && ours.exports().any(|(name, _)| library.defines(name));
+            is_later |= library.base == ours.base;
+        });
+        is_found
+    });
+    *HAS_RIVALS.get_or_init(|| found)
+}
+
+/// False if the dynamic linker is known to have loaded the C library only once. It takes that linker's lock.
+pub(crate) fn may_have_second_c_library() -> bool {
+    unsafe extern "C" fn note_loads(info: *mut libc::dl_phdr_info, _: usize, loads: *mut c_void) -> c_int {
+        // SAFETY: `dl_iterate_phdr` describes a loaded library, and passes the pointer on.
+        unsafe { loads.cast::<u64>().write((*info).dlpi_adds) };
+        1
+    }
+    // The count of loads is of all namespaces, and the list only of ours.
+    let (mut loads, mut listed, mut copies) = (0_u64, 0, 0);
+    // SAFETY: `note_loads` is given what it expects.
+    unsafe { libc::dl_iterate_phdr(Some(note_loads), (&raw mut loads).cast()) };
+    Library::visit_all(&mut |library| {
+        listed += 1;
+        copies += usize::from(library.defines(c"gnu_get_libc_version"));
+    });
+    loads != listed || copies != 1
 }
 
 /// The first definition, which is the one that the program calls.
@@ -252,9 +289,10 @@ const IS_OLD: u16 = 0x8000;
 pub(crate) struct Library {
     base: usize,
     headers: &'static [Elf64_Phdr],
-    /// Where its symbols and their names lie, or 0.
+    /// Where its symbols, their names and their versions lie, or 0.
     symbols: usize,
     strings: usize,
+    versions: usize,
     /// Of the kind that the dynamic linker prefers. A library without one defines nothing.
     hash_table: Option<HashTable>,
 }
@@ -262,7 +300,7 @@ pub(crate) struct Library {
 #[expect(clippy::cast_possible_truncation, reason = "addresses are 64 bits wide")]
 impl Library {
     fn new(base: usize, headers: &'static [Elf64_Phdr]) -> Self {
-        let mut library = Self { base, headers, symbols: 0, strings: 0, hash_table: None };
+        let mut library = Self { base, headers, symbols: 0, strings: 0, versions: 0, hash_table: None };
         for [tag, value] in library.dynamic_entries() {
             let address = library.relocated(value);
             // SAFETY: the dynamic section says that a table of that style lies there, and the library is never unloaded.
@@ -270,6 +308,7 @@ impl Library {
             match tag {
                 DT_SYMTAB => library.symbols = address,
                 DT_STRTAB => library.strings = address,
+                DT_VERSYM => library.versions = address,
                 DT_GNU_HASH => library.hash_table = hash_table(Style::Gnu),
                 DT_HASH => library.hash_table = library.hash_table.or(hash_table(Style::SystemV)),
                 _ => {}
@@ -475,10 +514,12 @@ impl Library {
     }
 
     fn version_of(self, symbol: *mut Elf64_Sym) -> u16 {
+        if self.versions == 0 {
+            return NO_VERSION;
+        }
         let index = (symbol.addr() - self.symbols) / size_of::<Elf64_Sym>();
         // SAFETY: there is a version for each symbol.
-        let read = |versions| unsafe { ptr::with_exposed_provenance::<u16>(versions).add(index).read() };
-        self.find_table(DT_VERSYM).map_or(NO_VERSION, read)
+        unsafe { ptr::with_exposed_provenance::<u16>(self.versions).add(index).read() }
     }
 
     /// The newest version in which it defines `name`.
