@@ -31,6 +31,9 @@ pub struct AddressPlan {
 }
 
 impl AddressPlan {
+    /// About this fraction of a hard limit stays free.
+    pub const FREE_DIVISOR: u64 = 8;
+
     /// That of a process without a hard limit.
     pub const UNLIMITED: Self = Self {
         far: FAR_RANGE,

@@ -78,7 +78,11 @@ fn serve(call: &Call) -> Option<c_long> {
         (0, _) => return None,
         (_, libc::SIGKILL | libc::SIGSTOP) => Helpers::find()?,
         // The signal would do them no harm, but the call must fail if only they are left.
-        (ALL_PROCESSES, 0..=MAX_SIGNAL) => Helpers::hidden()?,
+        // Otherwise the kernel sends it, at one instant: a search would also reach the processes that its handlers start.
+        (ALL_PROCESSES, 0..=MAX_SIGNAL) => {
+            let helpers = Helpers::hidden().filter(|_| Helpers::are_confirmed())?;
+            return signal_all_but(helpers, 0).filter(Result::is_err).map(returned);
+        }
         _ => return None,
     };
     if target == ALL_PROCESSES {

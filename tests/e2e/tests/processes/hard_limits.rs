@@ -71,6 +71,16 @@ fn tuned_loops_are_right_under_a_hard_limit() {
 }
 
 #[test]
+fn a_tuned_job_keeps_most_of_its_threads_under_a_hard_limit() {
+    let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("process/counts_threads.c", &[]));
+    let count = |program: &Path| -> u32 {
+        job(&cluster, "ulimit -Ss 8192; ulimit -v 8000000", program).success().trim().parse().unwrap()
+    };
+    let (untuned, tuned) = (count(&program.far), count(&program.tune(&[])));
+    assert!(tuned * 10 >= untuned * 8, "{tuned} of {untuned}");
+}
+
+#[test]
 fn a_job_that_is_refused_more_threads_or_mappings_goes_on() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("process/fills_a_limit.c", &[]).stock);
     for limit in ["ulimit -Ss 8192; ulimit -d 3000000", "ulimit -Ss 8192; ulimit -v 4000000"] {

@@ -41,3 +41,14 @@ fn a_subreaper_may_end_all_its_descendants() {
 fn a_job_may_kill_all_other_processes() {
     assert_cleans_up(r#""$@"; exit"#, &["all"]);
 }
+
+#[test]
+fn a_signal_to_all_processes_misses_those_that_its_handlers_start() {
+    if command("unshare").args(CONTAINER).arg("true").finish().status != 0 {
+        return skip("there are no namespaces of processes");
+    }
+    let (cluster, program) = (Cluster::start(3, "64MiB"), Program::compile("process/cleans_up_at_a_signal.c", &[]));
+    let mut container = cluster.command("unshare");
+    container.args(CONTAINER).args(["farside", "run", "--local-memory=128MiB"]).arg(program.stock);
+    assert_eq!(container.success(), "0 were signalled\n");
+}

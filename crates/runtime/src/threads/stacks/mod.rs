@@ -15,6 +15,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
+use farside_cache::AddressPlan;
 use libc::{pthread_attr_t, pthread_t};
 
 use crate::c_library::glibc::next;
@@ -96,7 +97,9 @@ fn larger_sizes(bytes: usize) -> impl Iterator<Item = usize> {
 /// Counts bytes that are about to be added to a stack, unless the program may need them for its other threads or its heap.
 fn allow_addition(bytes: usize) -> bool {
     Limits::get().address_bytes.is_none_or(|limit| {
-        let add = |added: usize| added.checked_add(bytes).filter(|&added| added as u64 <= limit / LIMIT_DIVISOR);
+        let has_ceiling = crate::c_library::limits::has_ceiling();
+        let programs_bytes = if has_ceiling { limit / AddressPlan::FREE_DIVISOR } else { limit };
+        let add = |added: usize| added.checked_add(bytes).filter(|&it| it as u64 <= programs_bytes / LIMIT_DIVISOR);
         ADDED_BYTES.fetch_update(Relaxed, Relaxed, add).is_ok()
     })
 }
