@@ -115,6 +115,8 @@ pub(crate) struct Budget {
     committed_bytes: AtomicUsize,
     /// A line has had to give up its memory.
     was_short: AtomicBool,
+    /// Of the far addresses. It falls if some are [given up](crate::space::AddressSpace::give_up_addresses).
+    pub far_end: AtomicUsize,
     config: &'static Config,
     footprint: Footprint,
     pub grants: Box<Grants>,
@@ -157,6 +159,7 @@ impl Budget {
             region,
             committed_bytes: AtomicUsize::new(0),
             was_short: AtomicBool::new(false),
+            far_end: AtomicUsize::new(config.addresses.end),
             config,
             footprint: Footprint::default(),
             grants: Box::default(),
@@ -165,7 +168,7 @@ impl Budget {
     }
 
     pub fn far_addresses(&self) -> Range<usize> {
-        self.config.addresses.clone()
+        self.config.addresses.start..self.far_end.load(SeqCst)
     }
 
     /// The addresses of all frames.

@@ -81,6 +81,25 @@ fn a_tuned_job_keeps_most_of_its_threads_under_a_hard_limit() {
 }
 
 #[test]
+fn a_mapped_file_and_threads_get_the_addresses_that_the_far_heap_has_never_used() {
+    let script = "import mmap, os, tempfile, threading
+heap = bytearray(b'7') * (160 << 20)
+file, stop = tempfile.TemporaryFile(), threading.Event()
+file.truncate(2 << 30)
+view = mmap.mmap(file.fileno(), 0)
+threads = [threading.Thread(target=stop.wait) for _ in range(100)]
+for thread in threads: thread.start()
+more = bytearray(b'8') * (100 << 20)
+child = os.fork()
+is_right = heap.count(b'7') == len(heap) and more.count(b'8') == len(more) and view[-1] == 0
+if not child: os._exit(not is_right)
+stop.set()
+print(is_right, os.wait()[1])";
+    let (cluster, limit) = (Cluster::start(3, "384MiB"), "ulimit -Ss 8192; ulimit -v 10000000");
+    assert_eq!(job(&cluster, limit, "python3").args(["-c", script]).success(), "True 0\n");
+}
+
+#[test]
 fn a_job_that_is_refused_more_threads_or_mappings_goes_on() {
     let (cluster, program) = (Cluster::start(3, "256MiB"), Program::compile("process/fills_a_limit.c", &[]).stock);
     for limit in ["ulimit -Ss 8192; ulimit -d 3000000", "ulimit -Ss 8192; ulimit -v 4000000"] {
