@@ -4,7 +4,6 @@
 //! faults of several threads overlap. A handler wakes the thread first, and only then reads ahead and cleans.
 
 mod approach;
-mod outside;
 mod runs;
 mod sweeps;
 
@@ -107,32 +106,31 @@ impl Faults {
 pub(crate) fn start_handlers(faults: &'static Faults) -> io::Result<()> {
     for _ in 0..faults.handlers {
         let listener = faults.userfault.listener(Some(&faults.ahead.bell))?;
-        sys::spawn("farside-fault", move || handle(faults, &listener))?;
-    }
-    if std::env::var_os("FARSIDE_OUTSIDE_HANDLER").is_some() {
-        outside::start(faults);
+        sys::spawn("farside-fault", move || {
+            let mut handler = Handler {
+                faults,
+                buffers: vec![Vec::new(); 2],
+                order: None,
+                look_ahead: None,
+                to_wake: PageSet::default(),
+            };
+            let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
+            loop {
+                match faults.userfault.take_fault() {
+                    Some(fault) => {
+                        handler.serve(fault);
+                        served_at = Some(Instant::now());
+                    }
+                    None if faults.bring_line_ahead() => {}
+                    // What is left of a write-back is sent only while somebody pumps.
+                    None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
+                    None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
+                    None => listener.sleep(),
+                }
+            }
+        })?;
     }
     Ok(())
-}
-
-fn handle(faults: &'static Faults, listener: &sys::FaultListener) -> ! {
-    let mut handler =
-        Handler { faults, buffers: vec![Vec::new(); 2], order: None, look_ahead: None, to_wake: PageSet::default() };
-    let (mut spinner, mut served_at) = (Spinner::default(), None::<Instant>);
-    loop {
-        match faults.userfault.take_fault() {
-            Some(fault) => {
-                outside::start_if_read_by(faults, fault.thread_id);
-                handler.serve(fault);
-                served_at = Some(Instant::now());
-            }
-            None if faults.bring_line_ahead() => {}
-            // What is left of a write-back is sent only while somebody pumps.
-            None if faults.lanes.own().write_back_bytes() >= LINE_BYTES => faults.lanes.own().lock().wait(),
-            None if served_at.is_some_and(|at| at.elapsed() < POLL_TIME) && spinner.pause(Instant::now()) => {}
-            None => listener.sleep(),
-        }
-    }
 }
 
 struct Handler {
