@@ -5,11 +5,11 @@
 A killed agent is replaced, and no program notices. [A killed guardian or gatekeeper ended the job](bugs/killed-helper-ends-the-job.md) with status 75.
 For the guardian that was so even if it had nothing to do, as in most jobs at most times: the next `fork` failed, hours later.
 
-## What is built: a guardian that serves no child is replaced
+## First: a guardian that serves no child is replaced
 
 Such a guardian has nothing but one socket for each program. So [the agent](../crates/supervisor/src/agent/guardian.rs) keeps a copy of each, and hands them to a successor. What a program sends meanwhile waits there.
 
-The agent must know whether the dead one had taken anything out of a socket. The guardian [raises an event counter](../crates/supervisor/src/guardian/occupation.rs) before it reads a message, and lowers it when it keeps no snapshot and owes no answer.
+The agent must know whether the dead one had taken anything out of a socket. The guardian raised an event counter before it read a message, and lowered it when it kept no snapshot and owed no answer. The next section's shared page has taken that over.
 
 | Option | Verdict |
 |---|---|
@@ -21,9 +21,42 @@ The agent must know whether the dead one had taken anything out of a socket. The
 - **What went wrong:** the counter took the last but one of the guardian's sixteen low descriptors, and `forks_need_no_descriptors…` failed. That test is known to fail beside copies of itself, so we nearly took it for noise.
 - **Test:** `a_guardian_that_is_killed_while_it_serves_no_child_is_replaced` in `orphans.rs`.
 
-## What was tried: a standby for one that serves children
+## Then: notes for one that serves children
 
-Notes like the agent's do not suit it. Its state is a table of every line of every snapshot, and four descriptors for each child. And it learns of a child's `madvise` by a read that cannot be undone, after which the child goes on.
+After each change the guardian sends its agent [all that it knows, and a copy of each file](../crates/supervisor/src/guardian/notes.rs). A successor starts from those. It empties the windows, and wakes every child that waits for a page.
+
+We had held that notes cannot suit it, as it learns of a change by a read that cannot be undone. But they need not always be current: the agent only has to know whether they are.
+So the two share [a page](../crates/supervisor/src/guardian/occupation.rs) with a version, which rises before any change has an effect, and a mark that stands during each read. If the notes name another version, or the mark stands, the job ends with 75 as before.
+
+| The job, with its guardian killed at a random moment | Right | Ended with 75 |
+|---|---|---|
+| A child sleeps; or reads; or reads as an orphan; or eight read | 40 | 0 |
+| The parent overwrites a line every 40 ms beside it | 10 | 0 |
+| A brief child every 20 ms | 9 | 1 |
+| `orphan-dies-with-its-guardian`, which kills it just after the fork | 20 | 0 |
+
+- **A new child is noted before it is answered,** or it could outrun the notes. The successor cannot know whether that answer went, so it sends one that a running child never reads.
+  The answer's three messages go in one system call. Otherwise a child could run on without its parked userfaultfd, and read zeros once all helpers were killed.
+- **Whole notes, not a log.** A log of the messages would have to repeat what the guardian has decided between them, and the parent must not hear twice that a snapshot is released.
+  Whole notes take time in proportion to the heap, so each is followed by a pause twenty times as long, and of at least 10 ms. A quiet guardian may be 100 ms ahead of that.
+- **A parent's death is no change.** A successor sees the closed socket too, and its store is of a later generation.
+- **Not chosen:** a process that shares the guardian's table of descriptors, which is a fifth process again. `pidfd_getfd` by the agent, which Docker forbids.
+- **Cost:** a job that never forks beside evicted memory pays nothing. One that does wakes its agent up to 100 times a second more, and the agent holds up to 320 more descriptors.
+  A loop of forks took 2.97, 3.17 and 2.56 ms for each, against 2.67, 2.77 and 2.71, in turns on a shared machine.
+- **Tests:** `a_child_keeps_its_snapshot_although_one_guardian_after_another_is_killed` and the two after it, in `orphans.rs`.
+
+### What is left
+
+The job still ends with 75 if its guardian serves children, and is killed:
+
+- during a fork, a sync or a wait for room, or in the pause after a burst of changes, as while workers adopt many lines;
+- with notes of over 320 files, which is 80 to 100 children, or of over a sixteenth of the hard limit on open files;
+- while it holds rescued snapshots in its own memory;
+- after the agent that started it, or after a change that a stopped agent has not taken in.
+
+## What was tried before: a standby
+
+Notes like the agent's seemed not to suit it. Its state is a table of every line of every snapshot, and four descriptors for each child. And it learns of a child's `madvise` by a read that cannot be undone, after which the child goes on.
 
 So we tried a `fork` as the note. After 50 ms without a change the guardian forks a *standby*, which has all its memory and descriptors, and waits for its death. It kills that before it reads the next message.
 Events are read into a shared page, so the standby gives up if the last one was a change. Otherwise it starts new readers and owners, empties the windows, and wakes all who wait for a page.
@@ -59,3 +92,5 @@ We had written that the kernel never offers again a call that a dead gatekeeper 
 
 So no call need be lost. But a successor cannot tell whether a job has already carried one out, and an `munmap` or `mremap` must not be made twice. It would need every given call, verdict and socket, noted before each step.
 The gatekeeper also keeps the agent's notes and each child's userfaultfd, is the tracer that every process has named by its id, and holds the runtime's file under a path with that id. A copy of the listener elsewhere would also turn today's prompt end into a hang whenever the successor fails. We stopped there.
+
+Notes like the guardian's would answer the first objection: a gatekeeper with a call in hand would not be replaced. The others stand. Every job would also pay, as each program and each fork changes what the gatekeeper knows, and its agent would have to keep a second copy of its own notes. That has not been built.

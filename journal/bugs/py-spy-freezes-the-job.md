@@ -11,7 +11,23 @@
 - **Cost:** the agent reads one more file of `/proc` at each look at a process.
 - **What is left:** the tool prints no stack. And the agent can neither inspect nor kill another user's tool, as under `sudo`, nor inspect a stranger under Yama. The job then stands still as before.
 
-Every way that we weighed to give the tool its bytes puts a right answer at risk, for the sake of a tool that has a switch. None was built:
+## What was tried: a handler outside the thread group
+
+The commit is "Try a handler of faults outside the thread group, for py-spy". That handler is a process that shares the job's memory and descriptors, so the tool does not stop it.
+Three Python jobs had 305 MiB of array in a budget of 100 MiB. One slept, one swept the array, and one read strings at random. Each got `py-spy dump` and `py-spy record -d 3` three times, each time in a new job:
+
+| The handler | `dump` worked | `record` worked |
+|---|---|---|
+| None | 0 of 9 | 3 of 9: the sleeper's |
+| Started at the first fault that an outsider takes in `process_vm_readv` | 4 of 9 | 5 of 9 |
+| There from the start | 9 of 9 | 7 of 9 |
+
+In the other runs the agent killed the tool as before. We did not trace them. The sleeper's `dump` always failed on demand, so its first fault probably comes only after the stop. A `record` stops the job 300 times, and probably meets a held lock sooner or later.
+
+It was taken back. On demand it helps only by chance, and still costs each fault a system call. From the start it would cost every job what the first row below says, for a tool that has a switch.
+
+## What was only weighed
+
 
 | Cure | Why not |
 |---|---|

@@ -127,6 +127,17 @@ impl Report {
 impl Message {
     /// Sends it, with a copy of `file`.
     pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
+        passing::send_message(socket, self.bytes().as_flattened(), file)
+    }
+
+    /// Sends each with its file, in one system call. Returns how many have gone.
+    pub fn send_together(socket: impl AsFd, messages: &[(Self, BorrowedFd)]) -> io::Result<usize> {
+        let bytes = Vec::from_iter(messages.iter().map(|(message, _)| message.bytes()));
+        let messages = bytes.iter().zip(messages).map(|(bytes, &(_, file))| (bytes.as_flattened(), file));
+        passing::send_messages(socket, &Vec::from_iter(messages))
+    }
+
+    fn bytes(&self) -> [[u8; 8]; 3] {
         let words: [u64; 3] = match *self {
             Self::Mapped(mapping, ref range) => [mapping as u64, range.start as u64, range.end as u64],
             Self::Birth => [3, 0, 0],
@@ -147,7 +158,7 @@ impl Message {
             Self::Released(fork) => [30, fork, 0],
             Self::NewHeap(heap) => [31, heap.into(), 0],
         };
-        passing::send_message(socket, words.map(u64::to_ne_bytes).as_flattened(), file)
+        words.map(u64::to_ne_bytes)
     }
 
     /// Fails with `EPIPE` at the end, and at nonsense. A file is missing if the receiver has no room for it.

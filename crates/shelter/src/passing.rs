@@ -6,7 +6,8 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, UCred,
+    MMsgHdr, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, UCred,
 };
 
 /// What has come with a message.
@@ -33,6 +34,19 @@ pub fn send_message(socket: impl AsFd, bytes: &[u8], file: Option<BorrowedFd>) -
     }
     retry_on_intr(|| rustix::net::sendmsg(&socket, &[IoSlice::new(bytes)], &mut rights, SendFlags::NOSIGNAL))?;
     Ok(())
+}
+
+/// Sends several such messages in one system call, and returns how many have gone.
+pub fn send_messages(socket: impl AsFd, messages: &[(&[u8], BorrowedFd)]) -> io::Result<usize> {
+    let mut spaces = vec![[MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]; messages.len()];
+    let mut parts = Vec::new();
+    for ((bytes, file), space) in messages.iter().zip(&mut spaces) {
+        let mut rights = SendAncillaryBuffer::new(space);
+        rights.push(SendAncillaryMessage::ScmRights(std::slice::from_ref(file)));
+        parts.push(([IoSlice::new(bytes)], rights));
+    }
+    let mut headers = Vec::from_iter(parts.iter_mut().map(|(bytes, rights)| MMsgHdr::new(bytes, rights)));
+    Ok(rustix::net::sendmmsg(socket, &mut headers, SendFlags::NOSIGNAL)?)
 }
 
 /// Who is at the other end, or has made the pair. `None` if that is unknown, or in an outer namespace.

@@ -1,7 +1,7 @@
 //! Starting the job's [guardian](crate::guardian), and giving each program a socket to it.
 //!
-//! The agent keeps a copy of the guardian's end of each. So if a guardian dies that serves no child, no program notices: what it sends
-//! meanwhile waits for the successor.
+//! The agent keeps a copy of the guardian's end of each. It also keeps the guardian's latest notes of the children that it serves.
+//! So if a guardian dies that has left none out, no program notices: what it sends meanwhile waits for the successor.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +20,8 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
-use crate::guardian::occupation::Occupation;
+use crate::guardian::bundle::Bundle;
+use crate::guardian::occupation::{Need, Occupation};
 use crate::os::detached::shield;
 use crate::os::family;
 use crate::os::processes::{await_any, handle_of, has_ended};
@@ -46,12 +47,45 @@ pub struct Guardian {
 struct Started {
     socket: OwnedFd,
     id: u32,
-    occupation: Occupation,
+    /// Where its notes come.
+    inbox: OwnedFd,
+    legacy: Legacy,
+}
+
+/// What passes from a guardian to its successor.
+struct Legacy {
+    occupation: &'static Occupation,
+    occupation_file: OwnedFd,
+    notes: Bundle,
+}
+
+impl Legacy {
+    fn new() -> io::Result<Self> {
+        let occupation_file = Occupation::new_file()?.into();
+        Ok(Self { occupation: Occupation::map(&occupation_file)?, occupation_file, notes: Bundle::default() })
+    }
+
+    /// The files that a successor needs. `None` if some are missing.
+    fn files(&self) -> Option<&[OwnedFd]> {
+        match self.occupation.need() {
+            Need::Nothing => Some(&[]),
+            Need::Notes(version) => self.notes.files().filter(|_| self.notes.version() == version),
+        }
+    }
 }
 
 impl Started {
     fn tell(&self, heap: u32, end: &OwnedFd) -> io::Result<()> {
         Message::NewHeap(heap).send(&self.socket, Some(end.as_fd()))
+    }
+
+    /// Notes that are out of date are dropped, as their files would hold on to the memory of children that have gone.
+    fn take_notes(&mut self) {
+        let Legacy { occupation, notes, .. } = &mut self.legacy;
+        notes.receive(&self.inbox);
+        if occupation.need() != Need::Notes(notes.version()) {
+            *notes = Bundle::default();
+        }
     }
 }
 
@@ -75,7 +109,7 @@ impl Guardian {
         let own = match &mut self.own {
             Some(own) => own,
             none => {
-                let new = none.insert(start(settings, job_state_file)?);
+                let new = none.insert(start(settings, job_state_file, Legacy::new()?)?);
                 new.tell(heap, &guardians_end)?;
                 new
             }
@@ -84,8 +118,16 @@ impl Guardian {
         Ok((programs_end, own.id))
     }
 
-    /// Hears from the guardian, and replaces it if it has died. If children needed it, that ends the job.
+    /// It is ready when the guardian has left notes, or has died.
+    pub fn news(&self) -> Option<PollFd<'_>> {
+        self.own.as_ref().map(|own| PollFd::new(&own.inbox, PollFlags::IN))
+    }
+
+    /// Hears from the guardian, and replaces it if it has died. If that fails and children needed it, the job ends.
     pub fn look_after(&mut self, settings: &Settings, job_state_file: &OwnedFd) {
+        if let Some(own) = &mut self.own {
+            own.take_notes();
+        }
         while let Some(own) = &self.own
             && await_any(&mut [PollFd::new(&own.socket, PollFlags::IN)], Some(Duration::ZERO))
         {
@@ -103,13 +145,14 @@ impl Guardian {
 
     /// Without a successor, the programs find their sockets closed.
     fn replace(&mut self, settings: &Settings, job_state_file: &OwnedFd) {
-        let (Some(dead), ends) = (self.own.take(), std::mem::take(&mut self.ends)) else { return };
+        let (Some(mut dead), ends) = (self.own.take(), std::mem::take(&mut self.ends)) else { return };
         // A message may also have failed for want of descriptors. One that lives goes on with the programs that it knows.
         let has_hung_up = await_any(&mut [PollFd::new(&dead.socket, PollFlags::RDHUP)], Some(Duration::ZERO));
-        if !has_hung_up || dead.occupation.was_occupied() || self.replaced.len() >= MAX_SUCCESSORS {
+        if !has_hung_up || !dead.legacy.occupation.was_settled() || self.replaced.len() >= MAX_SUCCESSORS {
             return;
         }
-        let Ok(successor) = start(settings, job_state_file) else { return };
+        dead.take_notes();
+        let Ok(successor) = start(settings, job_state_file, dead.legacy) else { return };
         if ends.iter().try_for_each(|(&heap, end)| successor.tell(heap, end)).is_ok() {
             for slot in &self.job_state.slots {
                 let _ = slot.guardian.compare_exchange(dead.id, successor.id, SeqCst, SeqCst);
@@ -174,8 +217,9 @@ impl Drop for Guardian {
     }
 }
 
-fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<Started> {
-    let occupation = Occupation::new()?;
+fn start(settings: &Settings, job_state_file: &OwnedFd, legacy: Legacy) -> io::Result<Started> {
+    let notes = legacy.files().ok_or(io::ErrorKind::NotFound)?;
+    let (inbox, outbox) = forks::pair()?;
     let ((link, its_link), (ours, theirs)) = (UnixStream::pair()?, forks::pair()?);
     let (link, mut command) = (Link::new(link), crate::os::tools::ourselves());
     command.arg("guardian").stdin(OwnedFd::from(its_link)).process_group(0);
@@ -187,20 +231,20 @@ fn start(settings: &Settings, job_state_file: &OwnedFd) -> io::Result<Started> {
     let mut guardian = unsafe { command.pre_exec(shield) }.spawn()?;
     let id = guardian.id();
     let _ = std::thread::Builder::new().spawn(move || guardian.wait());
-    link.send(settings)?;
-    for file in [job_state_file.as_fd(), theirs.as_fd(), occupation.as_fd()] {
+    link.send(&(settings, notes.len()))?;
+    for file in [job_state_file, &theirs, &legacy.occupation_file, &outbox].into_iter().chain(notes) {
         passing::send(&link, file)?;
     }
-    Ok(Started { socket: ours, id, occupation })
+    Ok(Started { socket: ours, id, inbox, legacy })
 }
 
 /// The guardian's whole life. Its standard input is a socket to the agent.
 pub fn serve() -> Result<()> {
     let link = Link::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let settings = link.receive().context("a guardian is started only by `farside run`")?;
-    let receive = || passing::receive(&link)?.ok_or(io::Error::from(Errno::MFILE));
-    let (job_state, agent, occupation) = (SharedJobState::map(receive()?)?, receive()?, Occupation::from(receive()?));
-    // Only a few numbers are left free for the files that pass through.
-    drop(link);
-    Ok(crate::guardian::serve(settings, job_state, agent.as_fd(), occupation)?)
+    let (settings, notes): (_, usize) = link.receive().context("a guardian is started only by `farside run`")?;
+    let receive = move || passing::receive(&link)?.ok_or(io::Error::from(Errno::MFILE));
+    let (job_state, agent) = (SharedJobState::map(receive()?)?, receive()?);
+    let occupation = Occupation::map(&receive()?)?;
+    let (outbox, bundle) = (receive()?, std::iter::repeat_with(receive).take(notes));
+    Ok(crate::guardian::serve(settings, job_state, agent.as_fd(), (occupation, outbox), bundle)?)
 }

@@ -1,10 +1,10 @@
 //! Tells forked children that the guardian has been killed, even if no other process of the job is left to do so.
 //!
-//! Only the guardian can write to a pipe. Each child has a reading end, for which the kernel sends it a signal when the writing one closes.
+//! Only the guardian can write to a pipe, and its agent for as long as it could start a successor. Each child has a reading end, for which the kernel sends it a signal when the writing one closes.
 
 use std::fs::File;
 use std::io::{self, PipeWriter};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 
 use linux_raw_sys::general::F_SETSIG;
@@ -15,6 +15,18 @@ use rustix::process::Pid;
 const CLOSING_TIME: Timespec = Timespec { tv_sec: 60, tv_nsec: 0 };
 
 pub(crate) struct Alarm(PipeWriter);
+
+impl From<OwnedFd> for Alarm {
+    fn from(writer: OwnedFd) -> Self {
+        Self(writer.into())
+    }
+}
+
+impl AsFd for Alarm {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {

@@ -18,13 +18,14 @@ use super::reads::{Read, Sync};
 use super::snapshot::Snapshot;
 use super::userfault::{Event, Userfault};
 use super::window::Window;
-use super::{Descendant, Guardian, Source, TURN, keep, keep_socket};
-
-/// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this fraction of that.
-const PARKED_DIVISOR: u64 = 16;
+use super::{Descendant, Guardian, PARKED_DIVISOR, Source, TURN, keep, keep_socket};
 
 fn answer(socket: &Kept, message: &Message, file: Option<BorrowedFd>) -> Result<(), Ending> {
-    match socket.with(|socket| message.send(socket, file))? {
+    socket.with(|socket| send_answer(socket, message, file))?
+}
+
+fn send_answer(socket: BorrowedFd, message: &Message, file: Option<BorrowedFd>) -> Result<(), Ending> {
+    match message.send(socket, file) {
         Err(error) if error.raw_os_error() == Some(libc::ETOOMANYREFS) => Err(error.into()),
         // Otherwise the process has gone, or does not listen.
         _ => Ok(()),
@@ -67,6 +68,7 @@ impl Guardian {
     /// A descendant cannot go on. Another user's has no power over the job, so it alone ends, as if it had crashed.
     pub(crate) fn blame(&mut self, number: u64, why: Ending) -> Result<(), Ending> {
         let Some(one) = self.descendants.get_mut(&number).filter(|one| one.is_estranged) else { return Err(why) };
+        self.occupation.note_change();
         one.tell(&format!("farside: {}. It is killed\n", why.0));
         one.kill();
         one.socket.take().inspect(|socket| self.poller.remove(socket));
@@ -76,6 +78,7 @@ impl Guardian {
     /// A process may close its connection and go on, so only its userfaultfd can tell.
     pub(crate) fn remove_if_gone(&mut self, number: u64) {
         if self.descendants.get(&number).is_some_and(|one| !one.is_served || !one.has_memory()) {
+            self.occupation.note_change();
             // Others have its userfaultfd open too, so closing that would not do.
             let one = self.descendants.remove(&number).inspect(|one| one.snapshot.borrow_mut().may_narrow = true);
             let userfault = one.and_then(|one| one.userfault);
@@ -107,8 +110,8 @@ impl Guardian {
         let snapshots = self.descendants.values().map(|other| other.snapshot.borrow());
         let siblings = snapshots.filter(|other| Rc::ptr_eq(&other.origin().0, &heap));
         let mut windows = siblings.filter_map(|sibling| sibling.window.clone());
-        let shared = windows.find(|window| window.borrow().listing == listing);
-        let window = shared.or_else(|| Some(Rc::new(RefCell::new(Window::new(keep(file).ok()?, listing)))));
+        let shared = windows.find(|window| window.borrow().listing.as_ref() == Some(&listing));
+        let window = shared.or_else(|| Some(Rc::new(RefCell::new(Window::new(keep(file).ok()?, Some(listing))))));
         snapshot.borrow_mut().window.clone_from(&window);
         match window {
             Some(window) => window.borrow().file.with(|file| answer(socket, &Message::Window, Some(file)))?,
@@ -117,13 +120,16 @@ impl Guardian {
     }
 
     pub(crate) fn hear_messages(&mut self, number: u64) -> Result<(), Ending> {
-        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let may_park = self.descendants.len() as u64 <= limit / PARKED_DIVISOR;
         for _ in 0..TURN {
             let Some(one) = self.descendants.get_mut(&number) else { break };
             let Some(socket) = &one.socket else { break };
             let is_first = !one.snapshot.borrow().is_described;
+            let unsettled = self.occupation.unsettle();
             let received = socket.with(|socket| Message::receive_with_user(socket))?;
+            if !matches!(received, Err(Errno::AGAIN)) {
+                self.occupation.note_change();
+            }
+            drop(unsettled);
             // A child may not know of its change of user, but the kernel does.
             let user = received.as_ref().ok().and_then(|(_, _, user)| *user);
             if !one.is_served {
@@ -182,21 +188,34 @@ impl Guardian {
                     self.poller.add(&userfault.0, Source::Faults(number).key(), EventFlags::IN)?;
                     (one.is_served, one.process_id) = (true, process_id);
                     one.process = process_id.and_then(|id| Kept::new(pidfd_open(id, PidfdFlags::empty()).ok()?).ok());
-                    let lifeline = Some(self.lifeline.1.as_fd());
-                    if may_park {
-                        answer(socket, &Message::Done, lifeline)?;
-                        // This waits there unread. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
-                        userfault.0.with(|userfault| answer(socket, &Message::Userfault, Some(userfault)))??;
-                        let alarm = process_id.and_then(|id| self.alarm.for_child(id));
-                        alarm.into_iter().for_each(|alarm| _ = answer(socket, &Message::Done, Some(alarm.as_fd())));
-                    } else {
-                        answer(socket, &Message::KeepUserfault, lifeline)?;
-                    }
+                    self.leave_notes(Some(number));
+                    self.let_begin(&self.descendants[&number])?;
                 }
                 Ok(_) => {}
             }
         }
         Ok(())
+    }
+
+    /// Tells a new child that it is served. That takes one system call, so a successor finds it either done or not begun.
+    fn let_begin(&self, one: &Descendant) -> Result<(), Ending> {
+        let (Some(socket), Some(userfault)) = (&one.socket, &one.userfault) else { return Ok(()) };
+        let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let lifeline = self.lifeline.1.as_fd();
+        if self.descendants.len() as u64 > limit / PARKED_DIVISOR {
+            return answer(socket, &Message::KeepUserfault, Some(lifeline));
+        }
+        let send = |socket: BorrowedFd, userfault: BorrowedFd| {
+            let alarm = one.process_id.and_then(|id| self.alarm.for_child(id));
+            // The userfaultfd waits there unread. It keeps the child from reading zeros if the job and the gatekeeper are both killed.
+            let mut messages = vec![(Message::Done, lifeline), (Message::Userfault, userfault)];
+            let needed = messages.len();
+            messages.extend(alarm.iter().map(|alarm| (Message::Done, alarm.as_fd())));
+            let sent = Message::send_together(socket, &messages).unwrap_or(0);
+            // The kernel tells why it has stopped only when it is asked again.
+            messages[sent.min(needed)..needed].iter().try_for_each(|(it, file)| send_answer(socket, it, Some(*file)))
+        };
+        socket.with(|socket| userfault.0.with(|userfault| send(socket, userfault)))??
     }
 
     pub(crate) fn hear_events(&mut self, number: u64) -> Result<(), Ending> {
@@ -206,7 +225,12 @@ impl Guardian {
             else {
                 break;
             };
+            let unsettled = self.occupation.unsettle();
             let Some(event) = userfault.next_event() else { break };
+            if !matches!(event, Event::Fault { .. }) {
+                self.occupation.note_change();
+            }
+            drop(unsettled);
             snapshot.borrow_mut().may_narrow |= matches!(event, Event::Discarded(_) | Event::Unmapped(_));
             let wanted = memory.on(event, userfault, &snapshot.borrow())?;
             if let Some(range) = wanted {

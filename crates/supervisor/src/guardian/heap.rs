@@ -3,6 +3,7 @@
 //! The process says that before each fork. Before it changes such a place, it copies the line, and says where the copy is. So
 //! **a read is good if the place is still the snapshot's after the read, once all that the process has sent has been heard.**
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -12,10 +13,12 @@ use std::time::Instant;
 use farside_abi::LINE_BYTES;
 use farside_launch::forks::Message;
 use farside_shelter::Kept;
-use farside_wire::{SlabId, StoredLine};
+use farside_wire::{SlabId, StoredLine, Whereabouts};
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 
 use super::copies::{Copies, Place};
+use super::occupation::Occupation;
 use super::owner::Owner;
 
 pub(crate) struct Heap {
@@ -33,6 +36,9 @@ pub(crate) struct Heap {
     pub is_untrimmed: bool,
     /// When the members were last asked for, or the first of the snapshots came. `None` while they are being asked for.
     pub followed_at: Option<Instant>,
+    /// How many of the process's questions have yet to be [answered](Self::answer).
+    pub questions: usize,
+    occupation: &'static Occupation,
     /// What the process has yet to be told. It may be stopped.
     unsent: VecDeque<Message>,
     /// Those whose snapshots are in use, each with the lines that its descendants no longer need.
@@ -41,16 +47,30 @@ pub(crate) struct Heap {
     pub synced: BTreeSet<u64>,
     /// Those that have been [rescued](super::rescue). The process takes them for released.
     rescued: BTreeSet<u64>,
+    /// Some line has its bytes here, if only from a rescue that was given up.
+    has_kept_lines: bool,
     /// By their addresses; the oldest version first.
     lines: HashMap<usize, Vec<Version>>,
 }
 
+/// What a successor needs to know of a heap.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeapNotes<'a> {
+    pub number: u32,
+    forks: Cow<'a, BTreeMap<u64, RangeSet<usize>>>,
+    synced: Cow<'a, BTreeSet<u64>>,
+    lines: Cow<'a, HashMap<usize, Vec<Version>>>,
+    slabs: Vec<Whereabouts>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Version {
     /// Of these forks, all that are in use see it.
     forks: RangeInclusive<u64>,
     place: Place,
     holes: Vec<Range<usize>>,
     /// What was at that place, once it has been rescued.
+    #[serde(skip)]
     bytes: Option<Arc<Vec<u8>>>,
 }
 
@@ -59,9 +79,8 @@ struct Version {
 pub(crate) type Listing = BTreeMap<usize, u64>;
 
 impl Heap {
-    pub fn new(number: u32, copies: Copies, socket: Kept) -> Self {
-        let (copies, socket, (left_bytes, unsent, forks, synced, rescued, lines)) =
-            (Arc::new(copies), Some(socket), Default::default());
+    pub fn new(number: u32, copies: Copies, socket: Option<Kept>, occupation: &'static Occupation) -> Self {
+        let (copies, (left_bytes, unsent, forks, synced, rescued, lines)) = (Arc::new(copies), Default::default());
         Self {
             number,
             copies,
@@ -71,16 +90,43 @@ impl Heap {
             left_bytes,
             is_untrimmed: true,
             followed_at: Some(Instant::now()),
+            questions: 0,
+            occupation,
             unsent,
             forks,
             synced,
             rescued,
+            has_kept_lines: false,
             lines,
+        }
+    }
+
+    /// Whether its [notes](Self::notes) would lack nothing.
+    pub fn can_be_noted(&self) -> bool {
+        self.questions == 0 && self.unsent.is_empty() && !self.has_rescued() && !self.has_kept_lines
+    }
+
+    pub fn notes(&self) -> HeapNotes<'_> {
+        HeapNotes {
+            number: self.number,
+            forks: Cow::Borrowed(&self.forks),
+            synced: Cow::Borrowed(&self.synced),
+            lines: Cow::Borrowed(&self.lines),
+            slabs: self.copies.all_whereabouts(),
+        }
+    }
+
+    /// Gives a new one what a dead guardian has known of it.
+    pub fn resume(&mut self, HeapNotes { forks, synced, lines, slabs, .. }: HeapNotes) {
+        (self.forks, self.synced, self.lines) = (forks.into_owned(), synced.into_owned(), lines.into_owned());
+        for slab in slabs {
+            self.copies.note(slab);
         }
     }
 
     /// Adds to the snapshot of the latest fork.
     pub fn add(&mut self, fork: u64, lines: Vec<StoredLine>) {
+        self.occupation.note_change();
         let previous = self.forks.range(..fork).next_back().map(|(&fork, _)| fork);
         if self.forks.is_empty() {
             self.followed_at = self.followed_at.map(|_| Instant::now());
@@ -100,6 +146,7 @@ impl Heap {
     }
 
     pub fn redirect(&mut self, from: &StoredLine, to: StoredLine) {
+        self.occupation.note_change();
         let versions = self.lines.get_mut(&from.start).into_iter().flatten();
         versions.filter(|it| it.place == (from.slab.id, from.offset)).for_each(|it| it.place = (to.slab.id, to.offset));
         self.copies.note(to.slab);
@@ -156,6 +203,7 @@ impl Heap {
 
     /// Takes what has been read of one of those, unless it has moved.
     pub fn keep(&mut self, (start, place): (usize, Place), bytes: Vec<u8>) {
+        self.has_kept_lines = true;
         let (versions, bytes) = (self.lines.get_mut(&start).into_iter().flatten(), Arc::new(bytes));
         versions
             .filter(|it| it.place == place && it.bytes.is_none())
@@ -185,7 +233,7 @@ impl Heap {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.has_snapshots() && self.unsent.is_empty() && self.owner.is_none()
+        !self.has_snapshots() && self.questions == 0 && self.unsent.is_empty() && self.owner.is_none()
     }
 
     /// Nobody will read this fork's snapshot any more.
@@ -213,18 +261,28 @@ impl Heap {
     }
 
     fn drop_unneeded_versions(&mut self) {
+        self.occupation.note_change();
         self.lines.retain(|start, versions| {
             let is_needed = |forks| self.forks.range(forks).any(|(_, unneeded)| !unneeded.contains(start));
             versions.retain(|version| !version.forks.is_empty() && is_needed(version.forks.clone()));
             !versions.is_empty()
         });
+        self.has_kept_lines = self.has_kept_lines && self.lines.values().flatten().any(|it| it.bytes.is_some());
         self.copies.retain(&self.slabs(None));
         self.is_untrimmed = true;
     }
 
-    pub fn tell(&mut self, message: Message) {
+    /// Answers the process's oldest question.
+    pub fn answer(&mut self) {
+        self.questions -= 1;
+        self.tell(Message::Done);
+    }
+
+    fn tell(&mut self, message: Message) {
         self.unsent.push_back(message);
-        self.flush();
+        if !self.flush() {
+            self.occupation.note_change();
+        }
     }
 
     /// Says whether all has been sent.

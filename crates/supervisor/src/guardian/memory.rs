@@ -6,6 +6,7 @@ use std::ops::Range;
 use farside_abi::{LINE_BYTES, PAGE_BYTES};
 use farside_launch::forks::{CANNOT_FORK, Mapping};
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 
 use super::MAX_READ_BYTES;
 use super::snapshot::Snapshot;
@@ -39,7 +40,7 @@ impl From<io::Error> for Ending {
 }
 
 /// A child of this process starts with a copy.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Memory {
     /// The addresses that are ours to serve, by how they are [mapped](Mapping). The first two do not overlap.
     inherited: RangeSet<usize>,

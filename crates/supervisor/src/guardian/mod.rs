@@ -10,10 +10,12 @@
 
 mod alarm;
 mod allowances;
+pub(crate) mod bundle;
 mod copies;
 mod descendants;
 mod heap;
 mod memory;
+mod notes;
 pub(crate) mod occupation;
 mod owner;
 mod parents;
@@ -48,6 +50,7 @@ use self::alarm::Alarm;
 use self::copies::Place;
 use self::heap::Heap;
 use self::memory::{Ending, Memory};
+use self::notes::Outbox;
 use self::occupation::Occupation;
 use self::readers::{Effort, Readers};
 use self::reads::{Read, Sync};
@@ -63,6 +66,9 @@ const PAUSE_FACTOR: u32 = 20;
 const TURN: usize = 64;
 /// The most that is read for one fault.
 const MAX_READ_BYTES: usize = 256 << 10;
+/// A user can have only as many files waiting in sockets as the limit on open files. The children that have two each stay within this
+/// fraction of that, and so do the notes.
+const PARKED_DIVISOR: u64 = 16;
 
 struct Guardian {
     settings: Settings,
@@ -70,7 +76,8 @@ struct Guardian {
     poller: Poller,
     readers: Readers<Outcome>,
     has_agent: bool,
-    occupation: Occupation,
+    occupation: &'static Occupation,
+    outbox: Outbox,
     device: Option<File>,
     /// Each descendant gives the second end to the gatekeeper, who thereby knows if the guardian has been killed.
     lifeline: (OwnedFd, OwnedFd),
@@ -205,11 +212,14 @@ fn keep_socket(socket: Option<OwnedFd>) -> Result<Kept, Ending> {
 }
 
 /// The guardian's whole life. The `agent` sends it a socket for each heap. It returns when all of those are done with.
+///
+/// Its [notes] go to the `outbox`. The `bundle` has those of its predecessor, and is empty if it needs none.
 pub fn serve(
     settings: Settings,
     job_state: &'static SharedJobState,
     agent: BorrowedFd,
-    occupation: Occupation,
+    (occupation, outbox): (&'static Occupation, OwnedFd),
+    mut bundle: impl Iterator<Item = io::Result<OwnedFd>>,
 ) -> io::Result<()> {
     // Each descendant takes a few descriptors.
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
@@ -222,6 +232,7 @@ pub fn serve(
         readers: Readers::new()?,
         has_agent: true,
         occupation,
+        outbox: Outbox::new(outbox)?,
         device: File::options().read(true).write(true).open("/dev/userfaultfd").ok(),
         lifeline: forks::pair()?,
         alarm: Alarm::new()?,
@@ -239,6 +250,14 @@ pub fn serve(
     for (file, source) in [(agent, Source::Agent), (guardian.readers.bell.as_fd(), Source::Readers)] {
         epoll::add(&guardian.poller, file, EventData::new_u64(source.key()), EventFlags::IN)?;
     }
+    occupation.generation.fetch_add(1, SeqCst);
+    // This one counts those heaps anew.
+    let unsettled = occupation.unsettle();
+    job_state.orphaned_heaps.left_bytes.fetch_sub(occupation.left_bytes.swap(0, SeqCst), SeqCst);
+    drop(unsettled);
+    guardian.take_over(&mut bundle)?;
+    // Only a few numbers are left free for the files that pass through.
+    drop(bundle);
     guardian.run(agent);
     guardian.note_end_of_rescues();
     guardian.alarm.await_readers_end();
@@ -247,7 +266,7 @@ pub fn serve(
 
 impl Guardian {
     fn run(&mut self, agent: BorrowedFd) {
-        let (mut events, mut last_tick, mut pause) = (Vec::with_capacity(TURN), Instant::now(), None::<Duration>);
+        let (mut events, mut last_tick, mut pause) = (Vec::with_capacity(TURN), Instant::now(), Some(TICK));
         let mut woke_at = Instant::now();
         while self.has_agent || !self.heaps.is_empty() {
             let timeout = pause.and_then(|pause| pause.try_into().ok());
@@ -266,6 +285,9 @@ impl Guardian {
             pause = Some(TICK);
             if last_tick.elapsed() >= TICK {
                 (last_tick, pause) = (Instant::now(), self.tick());
+            }
+            if self.leave_notes(None) {
+                pause = Some(TICK);
             }
         }
     }
@@ -319,16 +341,14 @@ impl Guardian {
         self.note_end_of_rescues();
         let is_unsettled = self.tend_heaps() || !unconnected.is_empty();
         if self.is_idle() {
-            self.occupation.set(false);
+            self.occupation.note_idleness();
         }
         is_unsettled.then_some(TICK).or((!self.descendants.is_empty()).then_some(IDLE_TICK))
     }
 
     /// Whether a successor would need only the processes' sockets: no snapshot is kept, and no answer is owed.
     fn is_idle(&self) -> bool {
-        self.lacking_room.is_empty()
-            && self.readers.are_idle()
-            && self.heaps.values().all(|(heap, _)| heap.borrow().is_idle())
+        self.readers.are_idle() && self.heaps.values().all(|(heap, _)| heap.borrow().is_idle())
     }
 
     fn note_end_of_rescues(&self) {

@@ -38,6 +38,7 @@ impl Owner {
     /// Takes the heap over with the slabs that `copies` knows, and frees all others. That is answered as [`Self::keep`] is.
     pub fn start(
         heap: u32,
+        generation: u16,
         copies: Arc<Copies>,
         settings: &Settings,
         enquiry: &'static Enquiry,
@@ -45,7 +46,7 @@ impl Owner {
     ) -> io::Result<Self> {
         ENQUIRY.get_or_init(|| enquiry);
         let config = Config {
-            generation: 1,
+            generation,
             unreachable_timeout: settings.unreachable_timeout,
             awaits_second_host: settings.awaits_second_host,
             is_child: true,

@@ -1,6 +1,7 @@
 //! What the guardian hears from the processes that have heaps, and what becomes of a heap when its process has gone.
 
 use std::cell::RefCell;
+use std::io;
 use std::os::fd::BorrowedFd;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use farside_launch::forks::{Message, Report};
+use farside_shelter::Kept;
 use rustix::event::epoll::{self, EventFlags};
 use rustix::io::Errno;
 
@@ -17,7 +19,7 @@ use super::memory::{Ending, Memory};
 use super::owner::Owner;
 use super::readers::Effort;
 use super::snapshot::Snapshot;
-use super::{Guardian, Outcome, Source, keep_socket};
+use super::{Guardian, Outcome, Shared, Source, keep_socket};
 
 const MEMBERS_PERIOD: Duration = Duration::from_secs(1);
 
@@ -25,14 +27,9 @@ impl Guardian {
     pub(crate) fn hear_agent(&mut self, agent: BorrowedFd) {
         loop {
             match Message::receive(agent) {
-                Ok((Message::NewHeap(number), socket)) => {
-                    if let Ok(socket) = keep_socket(socket)
-                        && self.poller.add(&socket, Source::Parent(number).key(), EventFlags::IN).is_ok()
-                    {
-                        let (id, secret) = (self.settings.job.heap(number), self.settings.secret.clone());
-                        let heap = Heap::new(number, Copies::new(id, secret, &self.job_state.enquiry), socket);
-                        self.heaps.insert(number, (Rc::new(RefCell::new(heap)), None));
-                    } else {
+                // A successor has some from the notes already.
+                Ok((Message::NewHeap(number), socket)) if !self.heaps.contains_key(&number) => {
+                    if !keep_socket(socket).is_ok_and(|socket| self.add_heap(number, Some(socket)).is_ok()) {
                         // The agent closes its copy too. So the process finds its socket closed, if it ever forks.
                         let _ = Message::NewHeap(number).send(agent, None);
                     }
@@ -44,9 +41,19 @@ impl Guardian {
         }
     }
 
+    pub(super) fn add_heap(&mut self, number: u32, socket: Option<Kept>) -> io::Result<Shared<Heap>> {
+        if let Some(socket) = &socket {
+            self.poller.add(socket, Source::Parent(number).key(), EventFlags::IN)?;
+        }
+        let copies = Copies::new(self.settings.job.heap(number), self.settings.secret.clone(), &self.job_state.enquiry);
+        let heap = Rc::new(RefCell::new(Heap::new(number, copies, socket, self.occupation)));
+        self.heaps.insert(number, (Rc::clone(&heap), None));
+        Ok(heap)
+    }
+
     /// Hears all that a heap's process has sent so far.
     pub(crate) fn hear_parent(&mut self, number: u32) -> Result<(), Ending> {
-        self.occupation.set(true);
+        let _unsettled = self.occupation.unsettle();
         while let Some((heap, unborn)) = self.heaps.get_mut(&number) {
             let heap = Rc::clone(heap);
             let report = heap.borrow().socket.as_ref().map(|it| it.with(|it| Report::receive(it, &mut self.buffer)));
@@ -61,6 +68,7 @@ impl Guardian {
                     heap.borrow_mut().add(fork, lines);
                 }
                 Some(Ok((Report::Birth { fork, start }, socket))) => {
+                    self.occupation.note_change();
                     let snapshot = snapshot(fork);
                     *unborn = None;
                     let admitted = self.admit(socket, Memory::new(start), snapshot);
@@ -68,15 +76,25 @@ impl Guardian {
                 }
                 Some(Ok((Report::Moved(from, to), _))) => heap.borrow_mut().redirect(&from, to),
                 Some(Ok((Report::Leaving, _))) => {
-                    self.hear_descendants().map(|()| heap.borrow_mut().tell(Message::Done))?
+                    heap.borrow_mut().questions += 1;
+                    self.hear_descendants()?;
+                    heap.borrow_mut().answer();
                 }
-                Some(Ok((Report::LacksRoom, _))) => self.lacking_room.push(heap),
-                Some(Ok((Report::Rescue, _))) => self.begin_rescue(number),
+                Some(Ok((Report::LacksRoom, _))) => {
+                    self.occupation.note_change();
+                    heap.borrow_mut().questions += 1;
+                    self.lacking_room.push(heap);
+                }
+                Some(Ok((Report::Rescue, _))) => {
+                    self.occupation.note_change();
+                    heap.borrow_mut().questions += 1;
+                    self.begin_rescue(number);
+                }
                 Some(Err(Errno::PIPE)) => {
                     *unborn = None;
                     heap.borrow_mut().socket.take().inspect(|socket| self.poller.remove(socket));
                 }
-                Some(Err(error)) => return Err(std::io::Error::from(error).into()),
+                Some(Err(error)) => return Err(io::Error::from(error).into()),
             }
         }
         Ok(())
@@ -94,7 +112,7 @@ impl Guardian {
         self.narrow_snapshots();
         self.tend_heaps();
         if !self.heaps.values().any(|(heap, _)| heap.borrow().is_being_trimmed) {
-            self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().tell(Message::Done));
+            self.lacking_room.drain(..).for_each(|heap| heap.borrow_mut().answer());
         }
         Ok(())
     }
@@ -131,12 +149,17 @@ impl Guardian {
             if heap.is_untrimmed {
                 let slabs = heap.slabs(None);
                 let left_before = std::mem::replace(&mut heap.left_bytes, heap.copies.retain(&slabs));
-                job_state.orphaned_heaps.left_bytes.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+                let unsettled = self.occupation.unsettle();
+                for count in [&job_state.orphaned_heaps.left_bytes, &self.occupation.left_bytes] {
+                    count.fetch_add(heap.left_bytes.wrapping_sub(left_before), SeqCst);
+                }
+                drop(unsettled);
                 if let Some(owner) = &heap.owner {
                     owner.keep(slabs);
                 } else {
-                    let copies = Arc::clone(&heap.copies);
-                    heap.owner = Owner::start(number, copies, &self.settings, &job_state.enquiry, &self.readers).ok();
+                    let (copies, enquiry) = (Arc::clone(&heap.copies), &job_state.enquiry);
+                    let generation = self.occupation.generation.load(SeqCst);
+                    heap.owner = Owner::start(number, generation, copies, &self.settings, enquiry, &self.readers).ok();
                 }
                 // If no thread can be had, the caretakers look after the heap until the next try.
                 heap.is_being_trimmed = heap.owner.is_some();

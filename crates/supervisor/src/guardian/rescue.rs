@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use farside_abi::LINE_BYTES;
-use farside_launch::forks::Message;
 use farside_launch::memory::{MEMINFO, spare_bytes};
 use farside_store::Unreachable;
 
@@ -37,7 +36,7 @@ impl Guardian {
         match (result, rescue.lines.pop()) {
             (Ok(bytes), Some(line)) => (heap.borrow_mut().keep(line, bytes), rescue.effort = Effort::default()).0,
             _ if rescue.effort.has_outlasted(self.settings.unreachable_timeout) => {
-                return heap.borrow_mut().tell(Message::Done);
+                return heap.borrow_mut().answer();
             }
             _ => {}
         }
@@ -58,7 +57,7 @@ impl Guardian {
                 self.job_state.orphaned_heaps.rescuer.store(std::process::id(), SeqCst);
                 heap.free_the_parent(unborn.as_ref().map(|snapshot| snapshot.borrow().fork));
             }
-            return heap.tell(Message::Done);
+            return heap.answer();
         };
         let copies = Arc::clone(&heap.copies);
         self.readers.start(move |connections| {

@@ -26,6 +26,11 @@ impl Snapshot {
         Self { heap, fork, is_described: false, window: None, may_narrow: false }
     }
 
+    /// One that a dead guardian has served.
+    pub(super) fn resume(heap: Rc<RefCell<Heap>>, fork: u64, window: Option<Rc<RefCell<Window>>>) -> Self {
+        Self { heap, fork, is_described: true, window, may_narrow: true }
+    }
+
     /// Its heap, and which of that one's forks it is.
     pub fn origin(&self) -> (Rc<RefCell<Heap>>, u64) {
         (Rc::clone(&self.heap), self.fork)

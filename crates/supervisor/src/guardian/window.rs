@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use farside_abi::FAR_BASE;
+use farside_abi::{FAR_BASE, FAR_RANGE};
 use farside_shelter::Kept;
 use rangemap::RangeSet;
 use rustix::fs::FallocateFlags;
@@ -21,7 +21,8 @@ const CUTTING_STEP: Duration = Duration::from_millis(250);
 
 pub(super) struct Window {
     pub file: Kept,
-    pub listing: Listing,
+    /// `None` if a dead guardian has made it. No further fork shares it then.
+    pub listing: Option<Listing>,
     /// The addresses whose bytes are in the file, and the same in the order in which they came.
     present: RangeSet<usize>,
     arrivals: VecDeque<Range<usize>>,
@@ -37,7 +38,7 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn new(file: Kept, listing: Listing) -> Self {
+    pub fn new(file: Kept, listing: Option<Listing>) -> Self {
         Self {
             file,
             listing,
@@ -50,6 +51,12 @@ impl Window {
             rereads: Rereads::default(),
             others_bytes: 0,
         }
+    }
+
+    /// One that a dead guardian has filled. Nobody knows with what, so it is emptied.
+    pub fn resume(file: Kept) -> Self {
+        cut_out(&file, &FAR_RANGE);
+        Self::new(file, None)
     }
 
     pub fn has(&self, range: &Range<usize>) -> bool {
@@ -72,10 +79,7 @@ impl Window {
         while self.held_bytes > most_bytes
             && let Some(oldest) = self.arrivals.pop_front()
         {
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            let (offset, bytes) = ((oldest.start - FAR_BASE) as u64, oldest.len() as u64);
-            // If this fails, the pages only stay.
-            let _ = self.file.with(|file| rustix::fs::fallocate(file, flags, offset, bytes));
+            cut_out(&self.file, &oldest);
             self.held_bytes -= oldest.len();
             self.present.remove(oldest);
         }
@@ -101,4 +105,18 @@ impl Window {
         self.filled_bytes = self.held_bytes;
         true
     }
+}
+
+/// The agent may have the file open for a while yet.
+impl Drop for Window {
+    fn drop(&mut self) {
+        cut_out(&self.file, &FAR_RANGE);
+    }
+}
+
+/// If this fails, the pages only stay.
+fn cut_out(file: &Kept, range: &Range<usize>) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let (offset, bytes) = ((range.start - FAR_BASE) as u64, range.len() as u64);
+    let _ = file.with(|file| rustix::fs::fallocate(file, flags, offset, bytes));
 }

@@ -42,10 +42,30 @@ impl Family {
 
     /// The one of Farside's own that has this name.
     fn process(&self, name: &str) -> u32 {
-        let is_it = |id: &u32| {
-            std::fs::read_to_string(format!("/proc/{id}/cmdline")).is_ok_and(|it| it.ends_with(&format!("\0{name}\0")))
-        };
-        self.processes().into_iter().find(is_it).unwrap()
+        self.processes().into_iter().find(|&id| is_named(id, name)).unwrap()
+    }
+
+    /// Kills the guardian at a moment when its agent has notes of all that it knows, and waits until it has gone.
+    fn kill_guardian(&self) {
+        let (guardian, agent) = (self.process("guardian"), self.process("agent"));
+        let state = || std::fs::read_to_string(format!("/proc/{guardian}/stat")).unwrap_or_default();
+        wait_until("the guardian's notes", || {
+            signal(guardian, Signal::STOP);
+            std::thread::sleep(std::time::Duration::from_millis(5));
+            let is_noted = state().contains(") T ") && has_current_notes(agent) && state().contains(") T ");
+            signal(guardian, if is_noted { Signal::KILL } else { Signal::CONT });
+            is_noted
+        });
+        wait_until("the guardian to go", || !self.processes().contains(&guardian));
+    }
+
+    /// The next agent cannot replace the present guardian.
+    fn replace_agent(&self) -> u32 {
+        let old = self.process("agent");
+        signal(old, Signal::KILL);
+        let is_new = |id: &u32| *id != old && is_named(*id, "agent");
+        wait_until("another agent", || self.processes().iter().any(is_new));
+        self.processes().into_iter().find(is_new).unwrap()
     }
 
     fn await_end(&self) {
@@ -57,6 +77,21 @@ impl Family {
         wait_until("the job's processes to go", || processes_with(self.mark.path().to_str().unwrap()).is_empty());
         outcome
     }
+}
+
+fn is_named(process: u32, name: &str) -> bool {
+    std::fs::read_to_string(format!("/proc/{process}/cmdline")).is_ok_and(|it| it.ends_with(&format!("\0{name}\0")))
+}
+
+/// It reads the agent's copy of the guardian's `Occupation`.
+fn has_current_notes(agent: u32) -> bool {
+    let find = |name: &str| {
+        let paths = std::fs::read_dir(format!("/proc/{agent}/fd")).unwrap().flatten().map(|file| file.path());
+        paths.into_iter().find(|path| path.read_link().is_ok_and(|it| *it == *format!("/memfd:{name} (deleted)")))
+    };
+    let bytes = std::fs::read(find("farside-occupation").unwrap()).unwrap();
+    let (version, is_occupied) = (u64::from_ne_bytes(bytes[..8].try_into().unwrap()), bytes[8] != 0);
+    bytes[12..16] == [0; 4] && (!is_occupied || find(&format!("farside-notes-{version}")).is_some())
 }
 
 fn outlives_any_fate(script: &str) {
@@ -169,10 +204,53 @@ fn an_orphans_sync_fails_with_one_copy_and_its_job_ends_with_none() {
 }
 
 #[test]
-fn a_job_whose_guardian_is_killed_ends_with_its_children() {
+fn a_child_keeps_its_snapshot_although_one_guardian_after_another_is_killed() {
+    let cluster = Cluster::start(3, "384MiB");
+    for (script, fate) in [(STEP, "is-killed"), (STEP, "stops"), (FIRST_PROCESS, "dies-writing"), (WORKER, "execs")] {
+        let mut family = Family::start(&cluster, &[], script, fate);
+        for _ in 0..2 {
+            family.kill_guardian();
+            assert_eq!([family.ask("check"), family.ask("sync")], [RIGHT, "saved\n"], "{}", family.job.stderr());
+        }
+        assert!(!family.finish().stderr.contains("guardian"), "{fate}");
+        wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+    }
+}
+
+#[test]
+fn a_guardians_successor_repairs_the_orphaned_heap_that_the_last_one_had_moved() {
+    let mut cluster = Cluster::without_caretakers(3, "256MiB", false);
+    let mut family = Family::start(&cluster, &[], STEP, "is-killed");
+    for lender in 0..3 {
+        cluster.kill(lender);
+        family.kill_guardian();
+        assert_eq!([family.ask("sync"), family.ask("check")], ["saved\n", RIGHT], "{}", family.job.stderr());
+        cluster.restart(lender);
+        wait_until("room for the next repair", || cluster.status().no_standby_bytes == 0);
+    }
+    family.finish();
+    wait_until("the lenders to be empty", || cluster.status().used_bytes() == 0);
+}
+
+#[test]
+fn a_guardians_successor_knows_what_a_busy_family_has_changed_and_discarded() {
+    let (cluster, mark) = (Cluster::start(3, "384MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=64MiB"], Program::compile("workers/busy_family.c", &[]).stock);
+    let mut family = Family { job: job.env("MARK", mark.path()).start(), mark };
+    for round in 0..6 {
+        assert_eq!(family.line(round), RIGHT, "{}", family.job.stderr());
+        family.job.send_line("");
+        family.kill_guardian();
+    }
+    assert_eq!(family.finish().success(), RIGHT.repeat(7));
+}
+
+#[test]
+fn a_job_whose_guardian_cannot_be_replaced_ends_with_its_children() {
     let cluster = Cluster::start(3, "384MiB");
     for fate in ["is-killed", "stops"] {
         let family = Family::start(&cluster, &[], STEP, fate);
+        family.replace_agent();
         signal(family.process("guardian"), Signal::KILL);
         family.await_end();
         family.finish().failure(75, &["guardian has been killed"]);
@@ -186,21 +264,10 @@ fn a_guardian_that_is_killed_while_it_serves_no_child_is_replaced() {
     let mut family = Family { job: job.env("MARK", mark.path()).start(), mark };
     assert_eq!(family.line(0), RIGHT);
     for _ in 0..3 {
-        // It may not yet have seen the last child go.
-        let guardian = family.process("guardian");
-        wait_until("the guardian to be idle", || is_idle(guardian));
-        signal(guardian, Signal::KILL);
+        family.kill_guardian();
         assert_eq!(family.ask("fork"), RIGHT, "{}", family.job.stderr());
     }
     family.finish().success();
-}
-
-/// Whether all its event counters are at zero, and so the one that it raises while it is occupied.
-fn is_idle(guardian: u32) -> bool {
-    let files = std::fs::read_dir(format!("/proc/{guardian}/fdinfo")).unwrap();
-    let texts = Vec::from_iter(files.filter_map(|file| std::fs::read_to_string(file.ok()?.path()).ok()));
-    let mut counts = texts.iter().flat_map(|text| text.lines()).filter_map(|it| it.strip_prefix("eventfd-count:"));
-    counts.all(|count| count.trim() == "0")
 }
 
 /// One may end because another has.
@@ -375,8 +442,7 @@ fn an_orphan_that_loses_all_our_processes_ends_and_says_why() {
 fn no_pipeline_sees_an_orphan_die_of_its_guardians_death() {
     let cluster = Cluster::start(3, "384MiB");
     let mut family = Family::start(&cluster, &[], STEP, "is-killed");
-    let agent = family.process("agent");
-    signal(agent, Signal::STOP);
+    signal(family.replace_agent(), Signal::STOP);
     signal(family.process("guardian"), Signal::KILL);
     family.job.send_line("check");
     std::thread::sleep(std::time::Duration::from_secs(1));

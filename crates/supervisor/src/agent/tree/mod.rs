@@ -305,6 +305,7 @@ impl Tree {
         events.extend(self.door.iter().map(|door| PollFd::new(&door.listener, PollFlags::IN)));
         events.extend(self.callers.iter().map(|caller| PollFd::new(caller, PollFlags::IN)));
         events.extend(self.programs.values().map(|program| PollFd::new(&program.process, PollFlags::IN)));
+        events.extend(self.guardian.news());
         let has_small_children = self.locals.bytes() > 0 || self.job_state.windows.count.load(SeqCst) > 0;
         let is_alone = self.programs.keys().eq(&[FIRST_SLOT]) && !has_small_children && !self.has_new_steps();
         // The heap of one that steps down must go at once, as a container's agent ends with its first process.
