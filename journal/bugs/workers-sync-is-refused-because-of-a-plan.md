@@ -1,6 +1,6 @@
 # A plan decides whether a forked worker's sync is refused
 
-**Status:** mended in part. The case is at the edge of its cluster: it passed three runs after the fix, and failed one later, on crowded cores.
+**Status:** mended. After the first fix the case still failed now and then; see [the last cause](#the-last-cause).
 
 **Found by:** a test from outside, at b145d9d3.
 
@@ -30,4 +30,17 @@
 
 **Cost.** A store to a sector loads one more flag. A parent that rewrites gigabytes beside a child has a few hundred more slabs.
 
-**What is left.** Its arenas make this tuned program 28 MiB larger from its first request, with or without workers. And buffered stores need their old bytes at once, where an untuned parent's may still be local.
+## The last cause
+
+The case then failed in 6 of 56 runs on crowded cores. Its cluster holds 874 MiB, and the job ended with 870, or would have with 876 to 896 if its workers had adopted a line or two more.
+Each refusal was for 42 or 48 MiB, by a worker that had 6 or 7 MiB of pages of its own. A sync copied such pages in aligned pieces of 64 KiB, so 2,000 scattered stores took room for nearly all of their table.
+
+**Fix.** Sparse pieces of one line are packed together. The job now ends with 796 to 818 MiB, in twelve runs of twelve.
+
+**Wrong guesses.** That the 48 MiB, which never varied, were the quarter of the budget that a child inherits. And that a refused sync should adopt the lines that it keeps: a trace showed at most one full line among them.
+
+**Test.** `a_childs_sync_needs_room_only_for_the_scattered_pages_that_it_has_written`, whose program asked for 96 MiB before; and one in `sync/pieces.rs`.
+
+**Cost.** A new page among sparse ones can move the later ones of its line, which are then sent again. Full pieces stay in place, and sparse ones are sent in fewer bytes.
+
+**What is left.** Arenas make this tuned program 28 MiB larger from its first request, with or without workers. And buffered stores need their old bytes at once, where an untuned parent's may still be local.

@@ -319,3 +319,11 @@ fn a_librarys_sync_succeeds_in_a_child_without_a_runtime() {
     let mut job = cluster.run(&["--local-memory=64MiB", "--children=local"], "sh");
     assert_eq!(job.args(script).current_dir(&folder).success(), "0\n");
 }
+
+#[test]
+fn a_childs_sync_needs_room_only_for_the_scattered_pages_that_it_has_written() {
+    // That holds the table one and a half times.
+    let cluster = Cluster::start(3, "152MiB");
+    let job = cluster.run(&["--local-memory=64MiB"], Program::compile("syncs/scattered.c", &[]).far).success();
+    assert_eq!(job, "saved\n");
+}

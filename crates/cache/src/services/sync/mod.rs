@@ -8,7 +8,7 @@ mod pieces;
 mod pool_copy;
 mod scattered_copy;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
@@ -19,8 +19,9 @@ use farside_critical::SpinWait;
 use farside_governor::paging::victims::Need;
 use farside_store::lanes::{LaneGuard, Lanes, Purpose, Ticket};
 use farside_store::{Class, Op, Placement, Refused, Slab, Store};
+use rangemap::RangeSet;
 
-use self::pieces::{PIECE_BYTES, send_changed};
+use self::pieces::{PIECE_BYTES, pack, send_changed};
 use self::pool_copy::PoolCopy;
 use self::scattered_copy::ScatteredCopy;
 use crate::address::{LineId, PageSet, narrow, page_range};
@@ -168,23 +169,22 @@ impl Saver {
 
     /// The ranges are listed under the lock, or a sync with an older list could drop what another has just saved.
     fn copy_local(&self, ranges: impl FnOnce() -> Vec<Range<usize>>, since_ns: u64) -> Result<(), Refused> {
-        let (mut copy, mut runs) = (self.local_copy.lock(), BTreeMap::<usize, Vec<_>>::new());
+        let mut copy = self.local_copy.lock();
         if self.evictor.failures.any_since(since_ns) {
             return Ok(());
         }
+        let mut pages = RangeSet::new();
         for range in ranges() {
-            self.lines.visit_private_pages(&range, |run| {
-                for start in (run.start - run.start % PIECE_BYTES..run.end).step_by(PIECE_BYTES) {
-                    runs.entry(start).or_default().push(run.start.max(start)..run.end.min(start + PIECE_BYTES));
-                }
-            });
+            self.lines.visit_private_pages(&range, |run| pages.insert(run));
         }
-        let read = |(start, runs): &(usize, Vec<Range<usize>>), piece: &mut [u8]| {
+        let read = |(_, runs): &(usize, Vec<Range<usize>>), piece: &mut [u8]| {
+            let mut offset = 0;
             for run in runs {
-                self.lines.restrictions.read_local(run.start, &mut piece[run.start - start..run.end - start]);
+                self.lines.restrictions.read_local(run.start, &mut piece[offset..][..run.len()]);
+                offset += run.len();
             }
         };
-        send_changed(self.evictor, copy.arrange(runs)?, read, since_ns);
+        send_changed(self.evictor, copy.arrange(pack(&pages))?, read, since_ns);
         Ok(())
     }
 

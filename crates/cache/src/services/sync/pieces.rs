@@ -1,14 +1,19 @@
 //! Sending copies of memory that the cache does not manage, and whose changes it therefore finds by hashing.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use farside_abi::LINE_BYTES;
 use farside_store::lanes::{Purpose, Ticket};
 use farside_store::{Class, Op, Slab};
+use rangemap::RangeSet;
 use twox_hash::XxHash3_128;
 
+use crate::address::overlap;
 use crate::eviction::Evictor;
 use crate::sys;
 
@@ -29,6 +34,30 @@ pub(super) struct Piece<'a, Source> {
     pub source: Source,
     pub place: (Slab, u32),
     pub fingerprint: &'a mut Fingerprint,
+}
+
+/// The runs of `pages` that each piece is to hold, by the address of the first one's block. An aligned block of a piece's size is never split,
+/// so a full one keeps its piece whatever its neighbours do. Sparse ones of a line share pieces.
+pub(super) fn pack(pages: &RangeSet<usize>) -> BTreeMap<usize, Vec<Range<usize>>> {
+    let mut blocks = BTreeMap::<usize, Vec<_>>::new();
+    for run in pages.iter() {
+        for start in (run.start - run.start % PIECE_BYTES..run.end).step_by(PIECE_BYTES) {
+            blocks.entry(start).or_default().push(overlap(run, &(start..start + PIECE_BYTES)));
+        }
+    }
+    let bytes_of = |runs: &[Range<usize>]| runs.iter().map(Range::len).sum::<usize>();
+    let mut pieces = BTreeMap::<usize, Vec<_>>::new();
+    for (start, runs) in blocks {
+        if let Some(mut last) = pieces.last_entry()
+            && last.key() / LINE_BYTES == start / LINE_BYTES
+            && bytes_of(last.get()) + bytes_of(&runs) <= PIECE_BYTES
+        {
+            last.get_mut().extend(runs);
+        } else {
+            pieces.insert(start, runs);
+        }
+    }
+    pieces
 }
 
 /// Sends the pieces that have changed, and waits for them. `read` is given zeros to fill in. It gives up at the first failure since `since_ns`.
@@ -73,4 +102,21 @@ unsafe fn send(evictor: &'static Evictor, slab: Slab, op: Op, has_failed: &Arc<A
     });
     // SAFETY: passed on to the caller.
     unsafe { evictor.lanes.own().lock().submit(slab, Class::WriteBack, op, purpose) }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_abi::PAGE_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn sparse_blocks_of_a_line_share_pieces_and_no_page_is_left_out() {
+        let mut pages = RangeSet::from_iter((0..2 * LINE_BYTES).step_by(2 * PIECE_BYTES).map(|at| at..at + PAGE_BYTES));
+        pages.insert(LINE_BYTES / 2..LINE_BYTES / 2 + PIECE_BYTES);
+        let pieces = pack(&pages);
+        let after_the_full_one = LINE_BYTES / 2 + 2 * PIECE_BYTES;
+        assert_eq!(Vec::from_iter(pieces.keys().copied()), [0, LINE_BYTES / 2, after_the_full_one, LINE_BYTES]);
+        assert_eq!(RangeSet::from_iter(pieces.into_values().flatten()), pages);
+    }
 }
