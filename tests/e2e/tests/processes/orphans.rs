@@ -45,7 +45,7 @@ impl Family {
         self.processes().into_iter().find(|&id| is_named(id, name)).unwrap()
     }
 
-    /// Kills the guardian at a moment when its agent has notes of all that it knows, and waits until it has gone.
+    /// Kills the guardian at a moment when its agent has notes of all that it knows, and waits for the next.
     fn kill_guardian(&self) {
         let (guardian, agent) = (self.process("guardian"), self.process("agent"));
         let state = || std::fs::read_to_string(format!("/proc/{guardian}/stat")).unwrap_or_default();
@@ -56,7 +56,9 @@ impl Family {
             signal(guardian, if is_noted { Signal::KILL } else { Signal::CONT });
             is_noted
         });
-        wait_until("the guardian to go", || !self.processes().contains(&guardian));
+        wait_until("another guardian", || {
+            self.processes().iter().any(|&id| id != guardian && is_named(id, "guardian"))
+        });
     }
 
     /// The next agent cannot replace the present guardian.
