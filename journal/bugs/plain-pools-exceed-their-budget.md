@@ -31,6 +31,8 @@ Peaks of the proportional sizes in MiB, sampled from outside, with TLS, in singl
   A window needs some tenths of a second to grow past 24 MiB. After a fork, the parent may have to fetch up to 32 MiB for each living child again.
   Children become workers sooner, and then need room on the lenders: twelve that each rewrite 38 MiB in a budget of 640 reserved 798 MiB for 462, and stayed at 498 MiB for 741.
   On lenders that were sized for the parent's table alone, what they adopted filled the cluster, and a worker's next small `malloc` was refused. That job used to pass, beyond its budget.
+  That also costs time, if together they rewrite over a quarter of the budget and each under a sixteenth. Eight that rewrite 400 MiB in 1,000 took 1.7 and 1.6 s in up to 736 MiB, where b145d9d3 took 0.7 twice in 898.
+  With three times the sizes it was 2.4 and 3.2 s against 1.9 and 1.5. A half in place of the quarter would restore that, but with their inheritance and their windows it leaves no room to become workers in.
 
 **A wrong guess:** that the agent's count of small children would do for the last cause. Twelve children wrote 38 MiB each before its next look, in one run of four, and the job peaked at 702 MiB in 640. They now also go by the guardian's count.
 
