@@ -105,7 +105,6 @@ fn allow_optimisation(module: &Module) {
         if is_frozen(function)
             && function.attribute("naked").is_none()
             && !plain::is_copy(function)
-            && function.string_attribute(crate::stock_order::STAYS_STOCK).is_empty()
             && !crate::settle::asks_for_thread(function)
         {
             function.remove_attribute("optnone");

@@ -139,12 +139,6 @@ impl<'a> Listing<'a> {
         copies.into_iter().filter_map(move |at| Some(rivals(at)?.map(|place| self.sources(at, place))))
     }
 
-    /// Like [`main_operands`](Self::main_operands), in all loops and outside them.
-    pub fn all_operands(&self, line: u32, kind: Kind) -> impl Iterator<Item = [HashSet<Source>; 2]> {
-        self.on_line(line)
-            .filter_map(move |at| Some(self.instructions[at].rivals(kind)?.map(|it| self.sources(at, it))))
-    }
-
     /// Whether a sign is flipped on one of these lines, in their [main loop](Self::in_main_loop). `None` if that cannot be told.
     pub fn main_loop_negates(&self, lines: &[u32]) -> Option<bool> {
         let computing = lines.iter().flat_map(|&line| self.on_line(line)).filter(|&at| self.instructions[at].scales());

@@ -25,9 +25,6 @@ use crate::settle::replay;
 /// Clang leaves coroutines whole in bitcode, and the code generator cannot take them so.
 const SPLIT_COROUTINES: &str = "coro-cond(coro-early,cgscc(coro-split),coro-cleanup)";
 
-/// Marks a function whose copies of one operation choose differently in the stock build. It gets the stock passes and none of ours.
-pub const STAYS_STOCK: &str = "farside-stays-stock";
-
 /// What the stock compiler does with a module after it has saved the bitcode.
 pub struct StockBuild {
     /// Its remaining passes.
@@ -68,16 +65,6 @@ pub fn note_stock_orders(module: &Module, stock: &StockBuild, assembly: &str) {
             if let Some(model) = alike.min_by_key(|other| other.line.abs_diff(step.line)) {
                 notes::copy(model.operation, step.operation);
             }
-        }
-    }
-    for step in &steps {
-        let winners = listing.all_operands(step.line, step.kind).filter_map(|it| step.winner([it].into_iter()));
-        let winners = Vec::from_iter(winners);
-        let function = step.operation.block().expect("an instruction").function();
-        if winners.iter().any(|&winner| winner != winners[0]) && function.string_attribute(STAYS_STOCK).is_empty() {
-            eprintln!("left as the stock build has it: {}", function.name());
-            freeze(function);
-            function.set_string_attribute(STAYS_STOCK, "true");
         }
     }
     if stock.optimises {
