@@ -85,6 +85,57 @@ These cuts were made on the way. The machine was too busy to time each, so the f
 Half of what is left is the fork of a first process that has a whole runtime. Two cures remain untried: to let the first process be dormant too, and to preload a small library that loads the runtime only for a start.
 Keeping our threads' stacks out of a fork was rejected: `parking_lot` links them into a table that a worker goes on using.
 
+## A second round of cuts
+
+**The aim is still missed.** A step is about a tenth quicker, and takes three to four times as long as a stock one. [`small-step-costs-several-stock-ones`](../tests/bugs/small-step-costs-several-stock-ones/run) is expected to fail.
+
+The load is `name=$(basename …)` in bash, with four cores to itself on a machine with a load of 150. Each figure is the middle one of eight alternate runs of 300 steps.
+
+| | Stock | Local children | 01e3fd62 | Now |
+|---|---|---|---|---|
+| The fastest 5% | 1.1 ms | 2.3 ms | 4.0 ms | 3.6 ms |
+| The median | 1.4 ms | 2.9 ms | 5.0 ms | 4.6 ms |
+| The worst run's median | 1.7 ms | 3.3 ms | 6.7 ms | 5.8 ms |
+| Page faults | 140 | 227 | 382 | 380 |
+| Stops at the gate | 0 | Not counted | 6 | 3 |
+
+For 600 calls of `basename` and `date`, the best of three took 3.2, 2.9 and 3.7 s before, and 2.6, 2.9 and 2.6 s now, against 0.6 to 0.9 s stock.
+No cut could be timed by itself, so the gains below are read from a profile or a trace of the code before it.
+
+| Cut | Saves a step |
+|---|---|
+| The C library's code is opened once for all five diversions | 8 calls of `mprotect`, 0.17 ms |
+| If no other library defines a name of ours, a look-up goes straight to glibc's table | Hundreds of walks over all libraries, about 0.2 ms |
+| The runtime's stack is opened, and not its guard closed. The far addresses are tried by an `mmap` that always fails. glibc is not asked for an action that the kernel has just told | Three stops at the gate, 0.09 ms each |
+| The list of mappings is read only if the dynamic linker may have loaded a second C library. `status` is read once, and `statm` gives the sizes | 2 readings of `maps` and 3 of `status`, for 2 of `statm`; about 0.2 ms |
+| The filter jumps over the rules of other calls | At most 0.09 ms. Every call that has a rule gains, in any job |
+| Only the local heap's shards that were ever used have their locks tried. `is_locked` turned out to write | 11 page faults |
+| A fork leaves out the guard pages of our threads' stacks | 28 of 160 mappings |
+
+Those add up to more than was gained. They were taken under a profiler, which slows each call.
+
+### What stands in the way
+
+This is a trace of 300 steps after about half of the cuts, by the median of each gap between two calls. Traced, a stock step took 2.1 ms, and ours 6.3.
+
+| Part | More than stock |
+|---|---|
+| The fork of a parent with 28 threads, the `exec` that takes its copy down, and the parent's faults afterwards | 1.3 ms |
+| The child's way to its `exec`: faults in our code, and 92 sockets to close | 0.6 ms |
+| The dynamic linker: two stops at the gate, and 44 faults for 8,900 relocations | 0.6 ms |
+| Our constructor, with 0.2 ms for the agent's answer and 18 copied pages of glibc's symbols | 1.8 ms |
+
+Local children pay 1.5 of the 2 ms that the aim allows, without loading anything of ours. So it cannot be met while the script's own process has a whole runtime. A dormant first process, and a small preloaded library, are both still untried: each is a redesign.
+
+| Also tried or weighed | Outcome |
+|---|---|
+| The runtime's crate as one unit of code generation | 3 faults fewer, for 27 s more of each build. Not kept |
+| Ordering the code that a step runs | It could save up to 100 faults, each of which maps 16 pages. Not built: most of those functions are instances of generic ones, whose symbols differ only by a hash that changes with each build |
+| `close_range` for the sockets, or `process_vm_readv` in the gatekeeper | Under 0.1 ms each. Not built: sandboxes may kill for either |
+| Asking the agent while the constructor works | Not built: nearly all of that work needs the answer |
+
+**A wrong guess:** that fewer faults meant a better build. One build took 360 to 400 of them, by whether its library had been copied or was as the linker had written it, and by the layout of its code. The table compares two copies.
+
 ## The budget
 
 Sixteen steps of 7 MiB each were started at once beside a process that filled a budget of 256 MiB. Their sum was sampled every 20 ms.

@@ -1,6 +1,6 @@
 # Every small step took ten times as long
 
-**Status:** mended in part. A step takes about a third of the time that it did, which is still four times a stock one's on a busy machine.
+**Status:** mended in part. A step takes about a third of the time that it did, which is still [three to four times](../dormant-steps.md#a-second-round-of-cuts) a stock one's: `tests/bugs/small-step-costs-several-stock-ones`.
 
 - **Found by:** a test from outside.
 - **How it showed:** 600 calls of `basename` and `date` took 0.7 s by themselves, and 7 s as a job.

@@ -1,6 +1,6 @@
 # A `qsort` of wide rows crawls
 
-**Status:** mended, though such a sort is [still slow](../qsort-of-wide-rows.md#what-is-left).
+**Status:** mended in part. Such a sort is [still slow](../qsort-of-wide-rows.md#what-is-left): `tests/bugs/qsort-of-wide-rows-crawls`.
 
 - **Found by:** a check of the promises from outside.
 - **How it showed:** 64 MiB of 40-byte rows, in a budget of 56 MiB, were not sorted after two minutes on crowded cores. 1a2f8d8f took under 18 s.
