@@ -42,6 +42,29 @@ And at `-O0` a negation is an instruction of its own, which changes a NaN's sign
 **Tests:** `two_nans_give_what_the_stock_builds_main_loop_gives…` in `tests/e2e/tests/tuning/sameness.rs`, for C and Rust. Both programs were seen to differ without this.
 By hand, `nan_orders.c` also agreed at `-O1`, `-Os`, with a full `-flto` and under `-frounding-math`.
 
+## Keeping the stock code where its copies disagree
+
+In the stock build a row's sign depends on the copy that computes it, and so on the number of rows and on whether the arrays overlap. Only the stock machine code has all of that, as its choices come from the registers of the whole function.
+So the last cure is to keep that code. **It was built in da5a1857, and reverted.** A function was frozen, and given the stock passes alone, if the assembly showed both orders for one of its operations.
+
+It works: `tuned-nan-has-another-sign` passed. `pagerank` and `rollup` have no such function, and of the corpus's 49 programs in C and C++ only `wide_table` has one. But `out[i] = a[i] + b[i]` at `-O2` is enough, and every loop in its function then loses its plan.
+These jobs have no NaN at all. Runs alternate, with four lenders on four cores.
+
+| Job | Without | With the cure |
+|---|---|---|
+| That sum, a gather and a scatter, all inlined into `main`; 320 MiB in 64 | 0.49, 0.51, 0.57 s; 42 faults | **All stopped after 20 s,** at 134,000 to 145,000 faults |
+| That sum alone in its function, eight times | 1.29, 1.16, 1.15 s; 1,146 MiB fetched | 1.32, 1.06, 1.17 s; 2,194 MiB |
+| `wide_table`, 640 MB in 160 MiB | 5.5, 6.0, 5.0 s | 5.1, 4.5, 4.6 s |
+
+A plain job would crawl for the sign of a NaN that it does not have. The narrower ways were not built:
+
+| Way | Why not |
+|---|---|
+| Freeze only functions that do nothing but sweep | They fetch twice as much, by the second row, and all others keep the bug |
+| Move the loop to a function of its own, and freeze that | It gets other registers, and so other choices than the stock build's |
+| Go to the stock code once two NaNs meet | It cannot be entered in the middle of a loop, and to begin anew shifts the tail or repeats stores |
+| Work out which copy the stock build would run for each row | That is its vectoriser's and unroller's control flow, with the tests for overlap, in every version of each loop. It is a redesign |
+
 ## What is left
 
 - The stock build's other copies of an operation can choose otherwise: a vector loop's tail, its scalar stand-in for arrays that overlap, or some rounds of an unrolled loop. The last was one of the two in 600.

@@ -1,6 +1,7 @@
 # A tuned job printed `nan` for `-nan`, and differently in each run
 
 **Status:** mended in part. Runs repeat, and [follow the stock build's main loop](../nans-follow-the-stock-loop.md). Its tails, which choose otherwise, are open: `tests/bugs/tuned-nan-has-another-sign`.
+The one exact cure [was built, and made plain jobs crawl](../nans-follow-the-stock-loop.md#keeping-the-stock-code-where-its-copies-disagree).
 
 - **Found by:** a test from outside.
 - **How it showed:** in `out[i] = a[i] + b[i]`, with `NAN` in one column and `0.0 / 0.0` in the other, about 2,100 of 4,000,000 rows differed from the stock build's. The count changed from run to run.
