@@ -27,11 +27,12 @@ impl Version {
         self.0 & (1 << (u32::BITS - 1)) != 0
     }
 
-    /// A write of an earlier epoch than the latest changes nothing. Nor does one for which the count has no room.
-    fn after_write(self, epoch: Epoch) -> Self {
+    /// Writes of an earlier epoch than the latest change nothing. Nor do those for which the count has no room.
+    #[must_use]
+    pub fn after_writes(self, epoch: Epoch, writes: usize) -> Self {
         let start = Self::start_of(epoch);
         let last = Self(start.0 | u64::from(u32::MAX));
-        if self >= last { self } else { Self(self.max(start).0 + 1) }
+        if writes == 0 || self >= last { self } else { Self(self.max(start).0 + writes as u64).min(last) }
     }
 }
 
@@ -52,18 +53,9 @@ impl SharedVersion {
 
     /// Counts a write of `epoch`, and returns the version before it.
     pub fn count_write(&self, epoch: Epoch) -> Version {
-        Version(self.0.update(Ordering::Relaxed, Ordering::Relaxed, |old| Version(old).after_write(epoch).0))
+        Version(self.0.update(Ordering::Relaxed, Ordering::Relaxed, |old| Version(old).after_writes(epoch, 1).0))
     }
 }
-
-/// Each is equal only to itself, whatever it has counted.
-impl PartialEq for SharedVersion {
-    fn eq(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other)
-    }
-}
-
-impl Eq for SharedVersion {}
 
 #[cfg(test)]
 mod tests {
@@ -71,11 +63,11 @@ mod tests {
 
     #[test]
     fn a_version_counts_only_its_latest_epochs_writes_and_never_spills_into_the_next() {
-        let after = |epochs: &[u32]| epochs.iter().fold(Version::default(), |it, &epoch| it.after_write(Epoch(epoch)));
+        let after = |epochs: &[u32]| epochs.iter().fold(Version::default(), |it, &epoch| it.after_writes(Epoch(epoch), 1));
         assert!(after(&[0]) < after(&[0, 0]) && after(&[0, 0]) < after(&[1]));
         assert_eq!(after(&[0, 0, 1, 0]), after(&[1]));
         let full = Version(u32::MAX.into());
-        assert!(full.needs_new_epoch() && full.after_write(Epoch(0)) == full);
-        assert!(!full.after_write(Epoch(1)).needs_new_epoch());
+        assert!(full.needs_new_epoch() && full.after_writes(Epoch(0), 1) == full);
+        assert!(!full.after_writes(Epoch(1), 1).needs_new_epoch());
     }
 }

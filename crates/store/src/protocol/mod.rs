@@ -27,6 +27,13 @@ mod coordinator;
 mod dispatcher;
 mod outcome;
 mod view;
+mod write_count;
+
+/// The words in `TRIAL` choose what a sweep compares.
+pub(crate) fn tries(word: &str) -> bool {
+    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
+    TRIAL.contains(word)
+}
 
 pub use config::Config;
 pub use coordinator::Placement;

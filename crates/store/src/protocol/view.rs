@@ -6,9 +6,10 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use farside_wire::{Epoch, Holder, LenderId, Risks, SharedVersion, SlabId, Whereabouts};
+use farside_wire::{Epoch, Holder, LenderId, Risks, SlabId, Whereabouts};
 
 use super::outcome::Unreachable;
+use super::write_count::WriteCount;
 
 /// The most copies of one slab. More than two are for slabs that are hot, or on the move.
 pub(crate) const MAX_COPIES: usize = 16;
@@ -72,7 +73,7 @@ pub(crate) struct Route {
     /// Any complete copy that is no older holds every completed write.
     pub floor: Epoch,
     /// Counts the completed writes of all channels. It changes without a change of the view.
-    pub version: Arc<SharedVersion>,
+    pub written: Arc<WriteCount>,
     /// The complete ones. They are on two hosts, except while the job finds out where lenders have moved them in its absence.
     pub copies: Copies,
     /// A copy that is being filled. It gets every write, and is not read.
@@ -138,7 +139,7 @@ impl Tables {
         let route = self.routes.get(slab.index())?.as_ref()?;
         let contacts = route.copies.iter().map(|copy| self.contacts[copy.index()]);
         let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
-        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.version.get(), copies })
+        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.written.version.get(), copies })
     }
 
     pub fn under_replicated_bytes(&self) -> u64 {

@@ -533,3 +533,16 @@ fn many_seeds_lose_nothing() {
     }
     assert!(failures.is_empty(), "these seeds failed:\n{}", failures.join("\n"));
 }
+
+#[test]
+#[ignore = "a long sweep"]
+fn sweep_instant_resumptions() {
+    let seeds = std::env::var("SEEDS").unwrap().parse().unwrap();
+    let play = |seed| {
+        let world = World::new(seed);
+        let world = if crate::protocol::tries("one-channel") { world.with_one_channel() } else { world };
+        world.run_with_a_lender_resumed_in_an_instant()
+    };
+    let (_, failed) = sweep(0..seeds, usize::MAX, play);
+    println!("FAILED {} of {seeds}: {failed:?}", failed.len());
+}

@@ -87,6 +87,8 @@ struct Pending<P: Payload> {
     serial: u64,
     /// Of its latest try.
     epoch: Epoch,
+    /// How many [audits](super::write_count) its slab had had by then.
+    audits: u64,
     links: usize,
     has_failed: bool,
     failures: u32,
@@ -274,6 +276,7 @@ impl<P: Payload> Dispatcher<P> {
             class,
             serial,
             epoch,
+            audits: 0,
             links,
             has_failed,
             failures,
@@ -453,12 +456,12 @@ impl<P: Payload> Dispatcher<P> {
 
     fn try_send(&mut self, slot: usize) -> Try {
         let id = self.pending[slot].id;
-        let Some(&Route { epoch, ref version, ref copies, filling, writing, .. }) =
+        let Some(&Route { epoch, ref written, ref copies, filling, writing, .. }) =
             self.route(Slab::of(id)).filter(|r| r.id == id)
         else {
             return Try::Released;
         };
-        let (version, mut copies) = (version.get(), copies.clone());
+        let (audits, mut version, mut copies) = (written.audits(), written.version.get(), copies.clone());
         let request = &mut self.pending[slot];
         let mut links = ArrayVec::<LinkId, MAX_COPIES>::new();
         if request.payload.is_write() {
@@ -477,6 +480,10 @@ impl<P: Payload> Dispatcher<P> {
                 };
             }
             copies.extend(filling);
+            // This channel's earlier writes arrive first. A copy that has lost one must not make up its count with this.
+            if !super::tries("no-chain") {
+            version = version.after_writes(epoch, writes.on_links);
+            }
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
@@ -494,7 +501,7 @@ impl<P: Payload> Dispatcher<P> {
         }
         self.tag = self.tag.wrapping_add(1);
         request.payload.stamp(id, epoch, version, self.tag);
-        (request.epoch, request.links, request.has_failed) = (epoch, links.len(), false);
+        (request.epoch, request.audits, request.links, request.has_failed) = (epoch, audits, links.len(), false);
         for link in links {
             self.lenders.push(link, slot, request.payload.bytes().into());
         }
@@ -524,12 +531,15 @@ impl<P: Payload> Dispatcher<P> {
         self.notices.extend((is_failing && link.tail.is_none()).then_some(Notice::Failing(link.peer)));
     }
 
-    fn leave_link(&mut self, slot: usize, is_done: bool) {
+    fn leave_link(&mut self, slot: usize, mut is_done: bool) {
         let request = &mut self.pending[slot];
         request.links -= 1;
         request.has_failed |= !is_done;
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
+            if request.links == 0 && !request.has_failed && writes.failed_in.is_none() {
+                is_done = self.routes.count_acknowledged_write(request.id, request.epoch, request.audits, &mut self.notices);
+            }
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
                 self.notices.push(Notice::Fence(request.id, request.epoch));
             }
@@ -546,9 +556,6 @@ impl<P: Payload> Dispatcher<P> {
             request.next_try_at = self.now + Duration::from_millis(backoff_log_ms.map_or(0, |log| 1 << log));
             if request.parts.is_empty() { self.park(slot) } else { self.unbundle(slot) }
         } else if request.links == 0 {
-            if request.payload.is_write() {
-                self.notices.extend(self.routes.count_completed_write(request.id, request.epoch));
-            }
             self.complete(slot, Ok(()));
         }
     }
@@ -697,7 +704,7 @@ mod tests {
                 bytes: 0,
                 epoch: Epoch(epoch),
                 floor: Epoch(0),
-                version: Arc::default(),
+                written: Arc::default(),
                 copies,
                 filling: None,
                 writing,

@@ -38,8 +38,8 @@ impl<P: Payload> Dispatcher<P> {
         self.rounds.insert(token, Round { requests: 1, result: Ok(()) });
         let (mut bundles, mut last_slab) = (Vec::<Bundle<P::Gather>>::new(), None);
         for (slab, bytes, gather) in gathers {
-            let Some(&Route { id, epoch, ref version, ref copies, .. }) = self.route(slab) else { continue };
-            let (part, copies) = (Part { id, epoch, version: version.get(), gather }, copies.clone());
+            let Some(&Route { id, epoch, ref written, ref copies, .. }) = self.route(slab) else { continue };
+            let (part, copies) = (Part { id, epoch, version: written.version.get(), gather }, copies.clone());
             self.count_traffic(id, false, bytes);
             // A slab comes in several pieces so that its copies can share them.
             let is_first_piece = last_slab.replace(slab) != Some(slab);

@@ -38,9 +38,17 @@ impl Routes {
     }
 
     /// Raises the slab's version, unless it has been released. That must come before anybody hears of the completion.
-    pub fn count_completed_write(&self, id: SlabId, epoch: Epoch) -> Option<Notice> {
-        let route = self.known[Slab::of(id).index()].route.as_ref().filter(|route| route.id == id)?;
-        route.version.count_write(epoch).needs_new_epoch().then_some(Notice::Fence(id, epoch))
+    ///
+    /// Returns whether the write may complete: not if its slab has had more [audits](crate::protocol::write_count) since it was sent.
+    pub fn count_acknowledged_write(&self, id: SlabId, epoch: Epoch, audits: u64, notices: &mut Vec<Notice>) -> bool {
+        let Some(route) = self.known[Slab::of(id).index()].route.as_ref().filter(|route| route.id == id) else {
+            return true;
+        };
+        let (version, audits_now) = route.written.count(epoch);
+        if version.needs_new_epoch() {
+            notices.push(Notice::Fence(id, epoch));
+        }
+        audits_now == audits || crate::protocol::tries("no-resend")
     }
 
     /// Counts traffic to a slab whose route is known.

@@ -130,7 +130,7 @@ mod tests {
             bytes: 0,
             epoch,
             floor: epoch,
-            version: Arc::default(),
+            written: Arc::default(),
             copies,
             filling: None,
             writing,

@@ -45,6 +45,12 @@ impl World {
         self.run_with_a_snapshot(true)
     }
 
+    /// Leaves the job a single channel, in any story.
+    pub fn with_one_channel(mut self) -> Self {
+        self.channels.truncate(1);
+        self
+    }
+
     /// The job is suspended in the middle of its writes, and in some seeds a lender is resumed from a snapshot that lacks the last.
     /// Each lender in turn must soon be free to stop, and only when the others have all that has completed.
     pub fn run_suspended_beside_lagging_copies(mut self) -> Tally {
@@ -105,6 +111,9 @@ impl World {
         if is_instant {
             self.resume(index, snapshot);
             self.work_for(time);
+            // No copy is judged before the job has had the time for a new session.
+            let until = self.network.now + Duration::from_secs(2);
+            self.wait_until("a new session", |world| world.network.now >= until);
             return self.recover();
         }
         self.wait_until("the job to have had its replies", |world| world.submitted.is_empty());

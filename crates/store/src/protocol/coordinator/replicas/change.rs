@@ -56,7 +56,7 @@ impl Replicas {
                 slab: self.id,
                 epoch,
                 floor: self.floor,
-                version: self.version.get(),
+                version: self.written.version.get(),
                 bytes: self.bytes,
                 source: peers[peer].member.id,
                 address: peers[peer].member.address,
@@ -168,14 +168,14 @@ impl Replicas {
 
     /// Has the lender say so if its copy lacks a completed write.
     pub fn verify(&self, peer: Peer, peers: &mut Peers) {
-        peers.send(peer, Command::Verify { slab: self.id, floor: self.floor, version: self.version.get() });
+        peers.send(peer, Command::Verify { slab: self.id, floor: self.floor, version: self.written.begin_audit() });
     }
 
     pub(super) fn entrust(&mut self, copies: Copies, peers: &mut Peers) {
         for &peer in copies.iter().filter(|peer| !self.entrusted.contains(peer)) {
             peers.send(
                 peer,
-                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
+                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.written.begin_audit() },
             );
         }
         (self.entrusted, self.needs_fence) = (copies, true);
@@ -190,7 +190,7 @@ impl Replicas {
     fn fence(&self, peer: Peer, peers: &mut Peers) {
         peers.send(
             peer,
-            Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.version.get() },
+            Command::Fence { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.written.begin_audit() },
         );
     }
 

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use farside_wire::control::Claim;
-use farside_wire::{Epoch, Risks, SharedVersion, SlabId};
+use farside_wire::{Epoch, Risks, SlabId};
 pub(super) use racks::RackRooms;
 use racks::put_two_racks_first;
 
@@ -36,6 +36,7 @@ use super::layout::Spot;
 use super::peers::{Lender, Peers};
 use super::standby::Standbys;
 use crate::protocol::view::{Copies, MAX_COPIES, Peer, Route, Slab, Writing};
+use crate::protocol::write_count::WriteCount;
 
 /// After so many failed pulls in a row a repair is hopeless, and the time that they took counts towards the unreachable timeout.
 const HOPELESS_PULLS: u32 = 4;
@@ -90,7 +91,7 @@ pub(super) struct Replicas {
     /// The latest epoch in which writes were let go. Any complete copy that is no older holds them all, whoever has made it.
     floor: Epoch,
     /// The dispatchers raise it.
-    version: Arc<SharedVersion>,
+    written: Arc<WriteCount>,
     pub copies: Copies,
     /// How many copies it should have: two, unless it is hot.
     pub wanted: usize,
@@ -135,7 +136,7 @@ impl Replicas {
             bytes,
             epoch: Epoch::default(),
             floor: Epoch::default(),
-            version: Arc::default(),
+            written: Arc::default(),
             copies,
             wanted: 2,
             leaving: Copies::new(),
@@ -185,7 +186,7 @@ impl Replicas {
             bytes: self.bytes,
             epoch: self.epoch,
             floor: self.floor,
-            version: Arc::clone(&self.version),
+            written: Arc::clone(&self.written),
             copies,
             filling,
             writing,

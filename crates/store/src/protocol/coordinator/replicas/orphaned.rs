@@ -15,7 +15,7 @@ impl Replicas {
             peers.charge(peer, 0);
         }
         let new = Self::new(slab.id, slab.bytes, copies, Standbys::new(slab.id, slab.bytes));
-        new.version.raise_to(slab.version);
+        new.written.version.raise_to(slab.version);
         Self { epoch, floor: slab.floor, needs_fence: true, ..new }
     }
 }
