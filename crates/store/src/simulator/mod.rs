@@ -150,7 +150,7 @@ fn a_suspended_jobs_copies_are_where_it_placed_them_once_paused_lenders_are_back
 #[test]
 #[should_panic(expected = "a few seeds had old values")]
 fn a_lender_that_is_resumed_before_its_first_lost_write_has_completed_is_never_believed() {
-    let play = |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant();
+    let play = |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant(usize::MAX);
     let (_, failed) = sweep(0..150, usize::MAX, play);
     for &seed in &failed {
         let message = catch_unwind(|| play(seed)).unwrap_err().downcast::<String>().unwrap_or_default();
@@ -539,9 +539,8 @@ fn many_seeds_lose_nothing() {
 fn sweep_instant_resumptions() {
     let seeds = std::env::var("SEEDS").unwrap().parse().unwrap();
     let play = |seed| {
-        let world = World::new(seed);
-        let world = if crate::protocol::tries("one-channel") { world.with_one_channel() } else { world };
-        world.run_with_a_lender_resumed_in_an_instant()
+        let channels = if crate::protocol::tries("one-channel") { 1 } else { usize::MAX };
+        World::new(seed).run_with_a_lender_resumed_in_an_instant(channels)
     };
     let (_, failed) = sweep(0..seeds, usize::MAX, play);
     println!("FAILED {} of {seeds}: {failed:?}", failed.len());

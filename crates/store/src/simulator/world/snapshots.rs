@@ -37,18 +37,12 @@ fn snapshot_of(lender: &Lender) -> Ledger<Memory> {
 impl World {
     /// The job runs on meanwhile, or is suspended until the caretakers have repaired for it, and perhaps drained that lender.
     pub fn run_with_a_resumed_lender(self) -> Tally {
-        self.run_with_a_snapshot(false)
+        self.run_with_a_snapshot(false, usize::MAX)
     }
 
     /// The machine is resumed while the first writes that it has lost are still in flight, so that others can make up their count.
-    pub fn run_with_a_lender_resumed_in_an_instant(self) -> Tally {
-        self.run_with_a_snapshot(true)
-    }
-
-    /// Leaves the job a single channel, in any story.
-    pub fn with_one_channel(mut self) -> Self {
-        self.channels.truncate(1);
-        self
+    pub fn run_with_a_lender_resumed_in_an_instant(self, max_channels: usize) -> Tally {
+        self.run_with_a_snapshot(true, max_channels)
     }
 
     /// The job is suspended in the middle of its writes, and in some seeds a lender is resumed from a snapshot that lacks the last.
@@ -97,9 +91,10 @@ impl World {
         });
     }
 
-    fn run_with_a_snapshot(mut self, is_instant: bool) -> Tally {
+    fn run_with_a_snapshot(mut self, is_instant: bool, max_channels: usize) -> Tally {
         self.rounds = self.network.rng.bool().then(Default::default);
         self.wait_for_ever();
+        self.channels.truncate(max_channels);
         self.fill();
         self.settle();
         let holders = Vec::from_iter(self.newest_copies().into_values().flatten());
