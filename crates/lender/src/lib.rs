@@ -228,6 +228,11 @@ impl Lender {
         self.state.ledger.write().is_successor_awaited = true;
     }
 
+    /// A count that grows every second while jobs move its copies away, also if those come from other lenders.
+    pub fn notes_of_moves(&self) -> u64 {
+        self.state.ledger.read().notes_of_moves
+    }
+
     /// The size of its copies of which it finds no other on those `members` that stay. It asks them, which may take seconds.
     ///
     /// Before it stops on the strength of that, [resize](Self::resize) it to nothing, so that no other counts on it.

@@ -16,7 +16,7 @@ use crate::slack::{Promise, Slack};
 
 /// Room for the copies of a lender of several terabytes.
 const MAX_REPORT_BYTES: usize = 64 << 20;
-/// How often lenders are asked again about slabs that seem to lack a copy. A move has several fences, and a look may meet each.
+/// How often lenders are asked again about slabs that seem to be at risk. A move has several fences, and a look may meet each.
 const FURTHER_LOOKS: usize = 3;
 
 /// A lender, with its host.
@@ -230,17 +230,18 @@ impl Report {
     /// Judges the slabs by their current copies on the lenders that answered, each of which comes with its host.
     ///
     /// Reports are not of one moment, so a slab that is moving can seem to lack a copy: one is seen before its fence and the other
-    /// after. Such slabs are judged anew, a few times at most, by the same lenders' next reports from `ask_again`, if they all answer.
+    /// after. Likewise one that is being granted or freed can seem to lack a standby.
+    /// Such slabs are judged anew, a few times at most, by the same lenders' next reports from `ask_again`, if they all answer.
     pub fn risks<'a>(
         reports: impl IntoIterator<Item = (&'a str, &'a Self)>,
         mut ask_again: impl FnMut() -> Option<Vec<(&'a str, Self)>>,
     ) -> Risks {
         let mut slabs = Self::risks_by_slab(reports);
-        let lacks_copy = |risks: &Risks| risks.under_replicated_bytes > 0;
+        let is_at_risk = |risks: &Risks| *risks != Risks::default();
         for _ in 0..FURTHER_LOOKS {
-            let Some(reports) = slabs.values().any(lacks_copy).then(&mut ask_again).flatten() else { break };
+            let Some(reports) = slabs.values().any(is_at_risk).then(&mut ask_again).flatten() else { break };
             let later = Self::risks_by_slab(reports.iter().map(|(host, report)| (*host, report)));
-            for (slab, risks) in slabs.iter_mut().filter(|(_, risks)| lacks_copy(risks)) {
+            for (slab, risks) in slabs.iter_mut().filter(|(_, risks)| is_at_risk(risks)) {
                 *risks = later.get(slab).copied().unwrap_or_default();
             }
         }
@@ -347,6 +348,16 @@ mod tests {
             Report::risks(["a", "b"].into_iter().zip(&first), ask_again).under_replicated_bytes
         };
         assert_eq!([risks(true), risks(false)], [1, 111]);
+    }
+
+    #[test]
+    fn a_slab_whose_standby_was_seen_just_before_its_promise_has_one() {
+        // Slab 1 stays without, 10 was being granted, and 100 was being freed.
+        let first = [report(&[(1, 0), (10, 0), (100, 0)]), report(&[(1, 0), (10, 0), (100, 0)]), report(&[])];
+        let mut later = [report(&[(1, 0), (10, 0)]), report(&[(1, 0), (10, 0)]), report(&[])];
+        later[2].standbys = vec![(JobId(1), SlabId(10), LenderId(0))];
+        let ask_again = || Some(["a", "b", "c"].into_iter().zip(later.clone()).collect());
+        assert_eq!(Report::risks(["a", "b", "c"].into_iter().zip(&first), ask_again).no_standby_bytes, 1);
     }
 
     #[test]

@@ -240,6 +240,8 @@ pub enum Command {
     Release(Vec<Range<u64>>),
     /// Tells a lender that is stopping that an allocation, a write or a sync waits for its successor. It is answered as a ping.
     AwaitSuccessor,
+    /// Tells a lender that drains that copies are being made to replace its own, which it may not see. It is answered as a ping.
+    NoteMoves,
 }
 
 /// What a lender has of a slab on which it has acted without the job.

@@ -180,7 +180,7 @@ pub struct Request {
     pub slab: SlabId,
     /// The slab's epoch, as the job knows it.
     pub epoch: Epoch,
-    /// The writes that had completed when it was sent. A copy that is behind refuses it.
+    /// The writes that had completed when it was sent and, for a write, those that precede it on its connection. A copy that is behind refuses it.
     pub version: Version,
     /// Comes back in the reply.
     pub tag: u32,

@@ -63,7 +63,8 @@ mod tests {
 
     #[test]
     fn a_version_counts_only_its_latest_epochs_writes_and_never_spills_into_the_next() {
-        let after = |epochs: &[u32]| epochs.iter().fold(Version::default(), |it, &epoch| it.after_writes(Epoch(epoch), 1));
+        let after =
+            |epochs: &[u32]| epochs.iter().fold(Version::default(), |it, &epoch| it.after_writes(Epoch(epoch), 1));
         assert!(after(&[0]) < after(&[0, 0]) && after(&[0, 0]) < after(&[1]));
         assert_eq!(after(&[0, 0, 1, 0]), after(&[1]));
         let full = Version(u32::MAX.into());

@@ -39,12 +39,19 @@ pub struct LenderLists {
     pub holders: BTreeMap<LenderId, String>,
     /// Those on either list that hold their leases.
     pub leased: BTreeSet<LenderId>,
+    /// Those that were told to stop and have lately left, unless another has taken their address.
+    pub stopped: Vec<Member>,
 }
 
 impl LenderLists {
     pub(crate) fn parse(entries: &Entries) -> Self {
-        let roster = Lenders::parse(entries).roster.into_iter().map(|record| record.member).collect();
-        let mut lists = Self { roster, holders: parse(entries), leased: BTreeSet::new() };
+        let roster = Vec::from_iter(Lenders::parse(entries).roster.into_iter().map(|record| record.member));
+        let mut stopped = records::parse_stopped(entries);
+        stopped.retain(|old| roster.iter().all(|new| new.address != old.address || new.id == old.id));
+        // One that has been restarted twice is expected back once.
+        stopped.sort_by_key(|lender| lender.address);
+        stopped.dedup_by_key(|lender| lender.address);
+        let mut lists = Self { roster, holders: parse(entries), leased: BTreeSet::new(), stopped };
         lists.leased = lists.all().filter(|&lender| entries.contains_key(&records::alive_key(lender))).collect();
         lists
     }

@@ -143,9 +143,9 @@ impl Directory {
         )
     }
 
-    /// Tells the running jobs that a lender [has stopped](MemberWatch::has_stopped), and not crashed.
-    pub fn note_stop(&self, lender: LenderId) -> Result<(), Error> {
-        self.put(&records::stop_key(lender), MARK, Some(LONGEST_RESTART))
+    /// Tells the running jobs that a lender [has stopped](MemberWatch::has_stopped), and not crashed; and [new ones](LenderLists::stopped) too.
+    pub fn note_stop(&self, lender: &Member) -> Result<(), Error> {
+        self.put(&records::stop_key(lender.id), &records::encode(lender), Some(LONGEST_RESTART))
     }
 
     /// The addresses of lenders that were listed without the cluster's secret. They are no part of the roster.

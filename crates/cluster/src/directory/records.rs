@@ -7,7 +7,7 @@
 //! | `lenders/holder/ID` | its id and host, while it [may hold data](super::holders) | until it is struck off, and an hour more as `null` |
 //! | `lenders/draining/ID` | an order: whether it is to be emptied | until the lender leaves |
 //! | `lenders/capacity/ID` | an order: the most that it should lend, in bytes | until the lender leaves |
-//! | `lenders/stopped/ID` | [`MARK`]: it was told to stop, and has left, empty or not | two minutes |
+//! | `lenders/stopped/ID` | Its [`Member`]: it was told to stop, and has left, empty or not | two minutes |
 //! | `departed/ADDRESS` | the [`LenderRecord`] of one that has left in good order | ten minutes |
 //! | `jobs/running/ID` | [`JobRecord`] | as long as the job's lease |
 //! | `jobs/started/ID` | [`JobRecord`], once it has left the queue | until its exit, or until it is dormant |
@@ -335,6 +335,11 @@ pub(crate) fn dormant_key(job: JobId) -> String {
 
 pub(crate) fn stop_key(lender: LenderId) -> String {
     format!("{LENDERS}stopped/{lender}")
+}
+
+pub(crate) fn parse_stopped(entries: &Entries) -> Vec<Member> {
+    let prefix = format!("{LENDERS}stopped/");
+    entries.keys().filter(|key| key.starts_with(&prefix)).filter_map(|key| decode(entries, key)).collect()
 }
 
 pub(crate) fn farewell_key(lender: LenderId) -> String {

@@ -230,6 +230,18 @@ fn an_operators_mistake_and_a_partition(seed: u64) {
     world.pass(40 * SECOND);
 }
 
+/// The lenders live, and are cut off together with the job. To etcd and the rerun, that is the same as [their death](a_death_and_lenders_that_never_return).
+fn an_operators_mistake_during_a_partition(seed: u64) {
+    let mut world = some_world(seed);
+    world.job.is_cut_from_etcd = true;
+    for host in 0..world.hosts.len() {
+        world.hosts[host].cuts = Cuts { from_rerun: true, to_rerun: true, etcd: true, ..Cuts::default() };
+        world.forget_lender(host);
+    }
+    world.start_rerun(&world.backup());
+    world.pass(40 * SECOND);
+}
+
 /// The job does not reach etcd at any time.
 fn missed_restarts_and_then_an_outage_of_etcd(seed: u64) {
     let mut world = some_world(seed);
@@ -336,6 +348,13 @@ fn no_forgotten_lender_holds_up_a_dead_jobs_rerun() {
 #[test]
 fn a_lender_that_was_forgotten_by_mistake_counts_again_once_its_job_is_back() {
     tell(an_operators_mistake_and_a_partition, QUICK_SEEDS);
+}
+
+/// An open bug: see journal/bugs/forgotten-lenders-keep-a-replaced-job-running.md.
+#[test]
+#[should_panic(expected = "the job has a permit beside its rerun")]
+fn a_job_whose_living_witnesses_are_forgotten_never_runs_beside_its_rerun() {
+    an_operators_mistake_during_a_partition(0);
 }
 
 #[test]

@@ -301,7 +301,7 @@ impl World {
 
     fn lists_now(&self) -> LenderLists {
         let roster = self.lenders.iter().map(|lender| lender.member.clone()).collect();
-        LenderLists { roster, holders: self.holders.clone(), leased: self.leased.clone() }
+        LenderLists { roster, holders: self.holders.clone(), leased: self.leased.clone(), stopped: Vec::new() }
     }
 
     fn report(&self, member: &Member) -> Option<Report> {

@@ -221,6 +221,8 @@ pub struct Ledger<M> {
     pub is_overdue: bool,
     /// A job has said that it [waits](Command::AwaitSuccessor) for this lender to make way. Whoever acts on that takes it back.
     pub is_successor_awaited: bool,
+    /// How often jobs have said that its copies [are moving](Command::NoteMoves).
+    pub notes_of_moves: u64,
     /// Incomplete copies take no writes while their [notes](Fill) take more memory than this.
     pub max_notes_bytes: usize,
     notes_bytes: Arc<AtomicUsize>,
@@ -252,6 +254,7 @@ impl<M> Ledger<M> {
             is_stopping: false,
             is_overdue: false,
             is_successor_awaited: false,
+            notes_of_moves: 0,
             max_notes_bytes: usize::MAX,
             notes_bytes: Arc::default(),
         }
@@ -427,6 +430,10 @@ impl<M> Ledger<M> {
             }
             Command::AwaitSuccessor => {
                 self.is_successor_awaited = true;
+                Outcome::Pong
+            }
+            Command::NoteMoves => {
+                self.notes_of_moves += 1;
                 Outcome::Pong
             }
             Command::Appeal(help) => {

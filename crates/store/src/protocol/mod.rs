@@ -19,6 +19,8 @@
 //!    `caretaker` in `farside-lender`. A copy of theirs joins the route if no write was let go in a later epoch than its own.
 //! 6. **A copy that has lost writes is never used,** as after its machine was resumed from a snapshot. Each request, fence and pull names
 //!    the slab's [version](farside_wire::Version), and a copy that is behind refuses. A new session verifies all its lender's copies.
+//!    A write also names its channel's earlier ones, and goes again if an [audit](write_count) overtakes it. Only writes of two channels
+//!    to one slab, in flight across the resumption, can still stand in for each other.
 //!
 //! Why there is always room for those copies is at the top of `coordinator/standby.rs`.
 
@@ -28,12 +30,6 @@ mod dispatcher;
 mod outcome;
 mod view;
 mod write_count;
-
-/// The words in `TRIAL` choose what a sweep compares.
-pub(crate) fn tries(word: &str) -> bool {
-    static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRIAL").unwrap_or_default());
-    TRIAL.contains(word)
-}
 
 pub use config::Config;
 pub use coordinator::Placement;

@@ -139,7 +139,13 @@ impl Tables {
         let route = self.routes.get(slab.index())?.as_ref()?;
         let contacts = route.copies.iter().map(|copy| self.contacts[copy.index()]);
         let copies = contacts.map(|it| Holder { lender: it.id, address: it.address, epoch: route.epoch }).collect();
-        Some(Whereabouts { id: route.id, bytes: route.bytes, floor: route.floor, version: route.written.version.get(), copies })
+        Some(Whereabouts {
+            id: route.id,
+            bytes: route.bytes,
+            floor: route.floor,
+            version: route.written.version.get(),
+            copies,
+        })
     }
 
     pub fn under_replicated_bytes(&self) -> u64 {

@@ -146,17 +146,23 @@ fn a_suspended_jobs_copies_are_where_it_placed_them_once_paused_lenders_are_back
     assert!(tally.contains_key("paused lender replaced"), "{tally:#?}");
 }
 
+#[test]
+fn a_lender_that_is_resumed_amid_the_writes_of_one_channel_is_never_believed() {
+    let tally = run_each(0..600, |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant(1));
+    assert!(tally.contains_key("writes were lost"), "{tally:#?}");
+}
+
 /// See journal/bugs/lender-resumed-from-a-snapshot-is-believed.md. Any other failure, or many such, is a new bug.
 #[test]
 #[should_panic(expected = "a few seeds had old values")]
 fn a_lender_that_is_resumed_before_its_first_lost_write_has_completed_is_never_believed() {
     let play = |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant(usize::MAX);
-    let (_, failed) = sweep(0..150, usize::MAX, play);
+    let (_, failed) = sweep(0..600, usize::MAX, play);
     for &seed in &failed {
         let message = catch_unwind(|| play(seed)).unwrap_err().downcast::<String>().unwrap_or_default();
         assert!(message.contains("acknowledged"), "seed {seed} failed otherwise");
     }
-    assert!(failed.len() <= 8, "the race has widened: {failed:?}");
+    assert!(failed.len() <= 16, "the race has widened: {failed:?}");
     assert!(failed.is_empty(), "a few seeds had old values: {failed:?}");
 }
 
@@ -484,6 +490,7 @@ const STORIES: &[Story] = &[
     ("data: suspended in a repair", |seed| World::new(seed).run_suspended_in_a_repair()),
     ("data: suspended with a stale copy", |seed| World::new(seed).run_suspended_with_a_stale_copy()),
     ("data: resumed lender", |seed| World::new(seed).run_with_a_resumed_lender()),
+    ("data: resumed amid one channel's writes", |seed| World::new(seed).run_with_a_lender_resumed_in_an_instant(1)),
     ("data: orphaned", |seed| World::new(seed).run_orphaned(seed)),
     ("data: lagging copies", |seed| World::new(seed).run_suspended_beside_lagging_copies()),
     ("data: needless repairs", |seed| World::new(seed).run_with_needless_repairs()),
@@ -532,16 +539,4 @@ fn many_seeds_lose_nothing() {
         }
     }
     assert!(failures.is_empty(), "these seeds failed:\n{}", failures.join("\n"));
-}
-
-#[test]
-#[ignore = "a long sweep"]
-fn sweep_instant_resumptions() {
-    let seeds = std::env::var("SEEDS").unwrap().parse().unwrap();
-    let play = |seed| {
-        let channels = if crate::protocol::tries("one-channel") { 1 } else { usize::MAX };
-        World::new(seed).run_with_a_lender_resumed_in_an_instant(channels)
-    };
-    let (_, failed) = sweep(0..seeds, usize::MAX, play);
-    println!("FAILED {} of {seeds}: {failed:?}", failed.len());
 }

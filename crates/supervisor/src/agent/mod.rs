@@ -383,7 +383,9 @@ impl Agent {
         admission::check(record, directory)?;
         record.witnesses = witnesses::choose(&members, &[], &permit::own_hosts(), &mut fastrand::Rng::new());
         record.has_unseen_processes = unseen::is_in_inner_job();
-        record.unused_lenders = directory.lender_lists().map_err(cluster::with_cure)?.absent();
+        let lists = directory.lender_lists().map_err(cluster::with_cure)?;
+        record.unused_lenders = lists.absent();
+        self.audience.note_earlier_departures(lists.stopped);
         record.unused_lenders.retain(|&lender| members.iter().all(|member| member.id != lender));
 
         let say = |line| _ = link.send(&Verdict::Waiting(line));

@@ -155,6 +155,20 @@ fn a_drain_that_stands_still_raises_the_alert() {
     finish(ledger);
 }
 
+#[test]
+fn a_drain_whose_copies_move_slowly_raises_no_alert() {
+    let mut cluster = Cluster::start(2, "256MiB");
+    let ledger = Ledger::filled(&cluster, &[]);
+    // A slab takes minutes to get there.
+    let target = cluster.add_lender_with(&["--capacity=256MiB", "--bandwidth=256KiB/s"]);
+    cluster.process(0).signal(Signal::TERM);
+    wait_until("a move to begin", || cluster.status().lenders.iter().all(|lender| lender.used_bytes > 0));
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    let log = cluster.process(0).stderr();
+    assert!(cluster.process(0).is_running() && !log.contains("cannot give"), "{log}{}", ledger.process.stderr());
+    assert!(cluster.process(target).is_running());
+}
+
 /// Pauses a lender for longer than one question waits, while a command watches it give up a stopped job's data.
 fn assert_outwaits_a_pause(verb: &str, arguments: &[&str]) {
     let cluster = Cluster::without_caretakers(4, "192MiB", false);

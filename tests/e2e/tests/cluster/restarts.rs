@@ -63,6 +63,18 @@ fn a_step_that_begins_while_lenders_are_away_waits_for_their_successors() {
 }
 
 #[test]
+fn a_job_without_a_reservation_that_begins_while_lenders_are_away_waits_for_their_successors() {
+    let mut cluster = Cluster::start(4, "128MiB");
+    (0..2).for_each(|lender| assert_eq!(cluster.stop(lender), 0));
+    let mut job = Ledger::start(&cluster, &[]);
+    job.begin("allocate 140");
+    wait_until("a wait or an answer", || job.process.stderr().contains("wait") || job.process.stdout().contains('#'));
+    (0..2).for_each(|lender| cluster.restart(lender));
+    assert_eq!(job.answer(), "ok", "{}", job.process.stderr());
+    job.run(&["write", "check"]);
+}
+
+#[test]
 fn a_queued_job_that_fits_only_with_stopped_lenders_may_be_retried() {
     let mut cluster = Cluster::start(4, "100MiB");
     let mut first = Ledger::start(&cluster, &["--reserve=40MiB"]);

@@ -273,7 +273,7 @@ pub fn run(options: &Options) -> Result<()> {
 
     if !was_forced {
         // Without the note, only the processes that have seen this lender stop wait for its successor.
-        let _ = directory.note_stop(member.id);
+        let _ = directory.note_stop(&member);
     }
     let used_bytes = lender.counters().used_bytes;
     if used_bytes > 0 && !was_forced {

@@ -15,7 +15,7 @@ use super::pressure::Pressure;
 use farside_cluster::host;
 use farside_cluster::values::show_size;
 
-/// The alert is raised when memory is owed to the machine and none has been given back for this long.
+/// The alert is raised when memory is owed to the machine and none has been given back or been moving for this long.
 const ALERT_AFTER: Duration = Duration::from_secs(5);
 /// Every job hears of a change of the listed capacity, so one that only follows the machine must be this part of the whole.
 const LISTED_STEP_DIVISOR: u64 = 32;
@@ -51,8 +51,8 @@ pub struct Sizing {
     orders: Orders,
     registration: Registration<LenderRecord>,
     record: LenderRecord,
-    /// What its data needed when that last changed, and when that was.
-    progress: Option<(u64, Instant)>,
+    /// What its data needed, and the [notes of moves](Lender::notes_of_moves), when either last changed; and when that was.
+    progress: Option<([u64; 2], Instant)>,
     was_stuck: bool,
     warnings: Warnings,
 }
@@ -109,7 +109,7 @@ impl Sizing {
             self.list(0, &counters, true);
         }
         let warnings = [
-            self.alert(&counters, now),
+            self.alert(&counters, lender.notes_of_moves(), now),
             heard.is_none().then(|| "etcd is out of reach. Running jobs are served as usual".to_owned()),
         ];
         *self.warnings.lock().unwrap_or_else(PoisonError::into_inner) = warnings.into_iter().flatten().collect();
@@ -128,18 +128,19 @@ impl Sizing {
         }
     }
 
-    /// Whether memory is owed, and none has been given back for a while.
-    fn is_stuck(&mut self, counters: &Counters, now: Instant) -> bool {
+    /// Whether memory is owed, and none has been given back or been moving for a while.
+    fn is_stuck(&mut self, counters: &Counters, notes_of_moves: u64, now: Instant) -> bool {
         let needed_bytes = counters.capacity_bytes.min(counters.used_bytes + counters.slack_bytes);
-        let unchanged = self.progress.filter(|&(bytes, _)| bytes == needed_bytes);
-        self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((needed_bytes, now)));
+        let marks = [needed_bytes, notes_of_moves];
+        let unchanged = self.progress.filter(|&(old, _)| old == marks);
+        self.progress = (counters.excess_bytes > 0).then(|| unchanged.unwrap_or((marks, now)));
         self.progress.is_some_and(|(_, since)| now - since >= ALERT_AFTER)
     }
 
-    fn alert(&mut self, counters: &Counters, now: Instant) -> Option<String> {
-        let alert = self.is_stuck(counters, now).then(|| {
+    fn alert(&mut self, counters: &Counters, notes_of_moves: u64, now: Instant) -> Option<String> {
+        let alert = self.is_stuck(counters, notes_of_moves, now).then(|| {
             format!(
-                "cannot give {} back yet, and keeps the data in it: none has left for {ALERT_AFTER:?}. Either it moves slowly, \
+                "cannot give {} back yet, and keeps the data in it: no job has moved any for {ALERT_AFTER:?}. Either its jobs are silent, \
                  or no other lender in reach has room. If this lasts, add a lender or end a job",
                 show_size(counters.excess_bytes)
             )

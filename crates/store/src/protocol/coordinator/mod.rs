@@ -197,7 +197,10 @@ impl Coordinator {
         let copies = if self.peers.awaits_second_host && self.peers.is_cut_off() { 1 } else { 2 };
         let has_heard_of_lenders = self.peers.iter().next().is_some();
         let most_bytes = usable.map(|(_, lender)| lender.member.capacity_bytes).sum::<u64>() / copies;
-        if is_hopeless || (has_heard_of_lenders && bytes > most_bytes && !self.awaits_restarts(bytes, false)) {
+        // Only its first answer says whether a lender without capacity is being restarted.
+        let is_unsure = self.peers.iter().any(|(_, lender)| lender.is_stopping() && lender.served_bytes.is_none());
+        let is_too_large = has_heard_of_lenders && bytes > most_bytes && !is_unsure;
+        if is_hopeless || (is_too_large && !self.awaits_restarts(bytes, false)) {
             return self.grants.push((ticket, Err(self.refusal(bytes))));
         }
         let slabs: Vec<_> = sizes.iter().map(|&bytes| (self.new_id(), bytes)).collect();
@@ -557,6 +560,7 @@ impl Coordinator {
         }
         self.tell_releases();
         self.tell_shares();
+        self.tell_moves();
         if self.peers.now >= self.members_at + LENDERS_LAG {
             let up: Vec<Peer> = self.peers.iter().filter(|(_, it)| it.is_up()).map(|(peer, _)| peer).collect();
             self.rng.choice(up).into_iter().for_each(|peer| self.peers.send(peer, Command::ListMembers));
@@ -566,6 +570,19 @@ impl Coordinator {
         self.events.handle_review(&risks, &self.peers);
         if self.view.read().risks != risks {
             self.view.change(|tables| tables.risks = risks);
+        }
+    }
+
+    /// A lender that drains sees nothing until a whole slab is freed, and would take a slow move for none.
+    fn tell_moves(&mut self) {
+        let slabs = || self.slabs.iter().flatten();
+        if !slabs().any(Replicas::is_being_copied) {
+            return;
+        }
+        let holders = slabs().filter(|replicas| replicas.is_on_its_way()).flat_map(|replicas| replicas.copies.clone());
+        let is_draining = |&peer: &Peer| self.peers[peer].is_up() && self.peers[peer].member.draining;
+        for peer in BTreeSet::from_iter(holders.filter(is_draining)) {
+            self.peers.send(peer, Command::NoteMoves);
         }
     }
 

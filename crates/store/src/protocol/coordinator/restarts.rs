@@ -36,7 +36,7 @@ pub(super) struct Restarts {
 impl Restarts {
     /// Once no lender is expected any more, the next restart is waited for again.
     pub fn review(&mut self, peers: &Peers) {
-        self.was_awaited_in_vain = self.was_awaited_in_vain && self.expected_lenders(peers) > 0;
+        self.was_awaited_in_vain = self.was_awaited_in_vain && !self.expected_lenders(peers).is_empty();
     }
 
     /// The lenders that were told to stop, and have lately left. Some may come twice.
@@ -57,13 +57,13 @@ impl Restarts {
             || self.departed(peers).any(|old| successor(old, peers).is_some())
     }
 
-    /// How many lenders have been told to stop, and may yet be replaced.
-    fn expected_lenders(&self, peers: &Peers) -> usize {
+    /// The lenders that have been told to stop, and may yet be replaced.
+    fn expected_lenders(&self, peers: &Peers) -> BTreeSet<LenderId> {
         let are_returning = self.are_lenders_returning(peers);
         let leaving = answering(peers).filter(|it| it.room.is_stopping && (are_returning || !it.room.is_overdue));
         let has_settled = |new: &Lender| !new.is_stranger && peers.now >= new.known_since + SETTLING_TIME;
         let absent = self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(has_settled));
-        BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|(id, _)| id))).len()
+        BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|(id, _)| id)))
     }
 }
 
@@ -123,10 +123,16 @@ impl Coordinator {
         if self.has_lost_its_hosts() && peers.iter().any(|(_, lender)| lender.is_stopping()) {
             return true;
         }
-        match self.restarts.expected_lenders(peers) {
+        let expected = self.restarts.expected_lenders(peers);
+        // A job that began during the restart does not know how much the whole cluster holds.
+        let may_fit = || {
+            self.granted_bytes + bytes <= self.shortfall.whole_bytes()
+                || expected.iter().any(|&lender| !self.shortfall.counts(lender, peers))
+        };
+        match expected.len() {
             0 => false,
             1 => has_waited,
-            _ => has_waited || peers.is_cut_off() || self.granted_bytes + bytes <= self.shortfall.whole_bytes(),
+            _ => has_waited || peers.is_cut_off() || may_fit(),
         }
     }
 

@@ -21,8 +21,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use farside_wire::{
-    MIN_LARGE_SHARE_BYTES, Member, Outlook, Whole, are_two_hosts, can_repair_any_loss, grantable_bytes, margin_bytes,
-    most_heap_bytes,
+    LenderId, MIN_LARGE_SHARE_BYTES, Member, Outlook, Whole, are_two_hosts, can_repair_any_loss, grantable_bytes,
+    margin_bytes, most_heap_bytes,
 };
 
 use super::peers::{Lender, Peers};
@@ -159,6 +159,11 @@ impl Shortfall {
 
     pub fn whole_bytes(&self) -> u64 {
         self.whole_bytes.max(self.supposed_bytes)
+    }
+
+    /// Whether that counts this lender. It lacks those that were told to stop before the job began.
+    pub fn counts(&self, lender: LenderId, peers: &Peers) -> bool {
+        self.whole.iter().any(|&peer| peers[peer].member.id == lender)
     }
 
     /// As much of that as other jobs' reservations leave. Their shares are even, so an absent lender held what the others do.

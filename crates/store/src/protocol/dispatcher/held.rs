@@ -82,3 +82,58 @@ impl<P: Payload> Dispatcher<P> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use farside_wire::{Class, JobId, Secret};
+
+    use super::super::tests::{Write, contact, route};
+    use super::super::{Config, Route, View, Writing};
+    use super::*;
+
+    /// A write to a slab that awaits a repair, and whose copies are at first not sure to be fenced before the next write.
+    /// Returns whether it has been withdrawn by then, and once they are.
+    fn withdrawals(token: u64, was_sent: bool) -> [bool; 2] {
+        let (view, patience) = (Arc::<View>::default(), Duration::from_secs(1));
+        let set_route = |route| view.change(|it| it.routes = vec![Some(route)]);
+        let in_repair =
+            |awaits_fence| Route { writing: Writing::Held, awaits_repair: true, awaits_fence, ..route(0, 0) };
+        view.change(|it| (it.contacts, it.patience) = (vec![contact(patience); 2], patience));
+        set_route(if was_sent { route(0, 0) } else { in_repair(false) });
+
+        let mut dispatcher = Dispatcher::new(Arc::clone(&view), &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
+        dispatcher.handle_request(Slab(0), Class::WriteBack, token, Write(8));
+        let links = dispatcher.busy_links().to_vec();
+        assert_eq!(links.is_empty(), !was_sent);
+        for link in links {
+            dispatcher.handle_loss(link);
+        }
+
+        let mut completions = Vec::new();
+        [false, true].map(|awaits_fence| {
+            set_route(in_repair(awaits_fence));
+            dispatcher.handle_time(patience);
+            dispatcher.poll_completions(&mut completions);
+            assert!(completions.iter().all(|it| it.result.as_ref().is_err_and(|error| error.is_withdrawn)));
+            !completions.is_empty()
+        })
+    }
+
+    #[test]
+    fn a_write_that_may_still_land_is_withdrawn_only_once_a_fence_is_sure_to_come() {
+        assert_eq!(withdrawals(Completion::WITHDRAWABLE, true), [false, true]);
+    }
+
+    #[test]
+    fn a_write_that_was_never_sent_is_withdrawn_at_once() {
+        assert_eq!(withdrawals(Completion::WITHDRAWABLE, false), [true, true]);
+    }
+
+    #[test]
+    fn a_write_that_cannot_be_made_again_is_never_withdrawn() {
+        assert_eq!([true, false].map(|was_sent| withdrawals(0, was_sent)), [[false; 2]; 2]);
+    }
+}

@@ -481,9 +481,7 @@ impl<P: Payload> Dispatcher<P> {
             }
             copies.extend(filling);
             // This channel's earlier writes arrive first. A copy that has lost one must not make up its count with this.
-            if !super::tries("no-chain") {
             version = version.after_writes(epoch, writes.on_links);
-            }
             if writes.on_links == 0 {
                 // A relay spares the job a send, and costs the write a hop.
                 let pair = <[Peer; 2]>::try_from(&copies[..]).ok();
@@ -538,7 +536,8 @@ impl<P: Payload> Dispatcher<P> {
         if request.payload.is_write() {
             let writes = self.writes.get_mut(&request.id).expect("an incomplete write is counted");
             if request.links == 0 && !request.has_failed && writes.failed_in.is_none() {
-                is_done = self.routes.count_acknowledged_write(request.id, request.epoch, request.audits, &mut self.notices);
+                is_done =
+                    self.routes.count_acknowledged_write(request.id, request.epoch, request.audits, &mut self.notices);
             }
             if !is_done && writes.failed_in.replace(request.epoch).is_none() {
                 self.notices.push(Notice::Fence(request.id, request.epoch));
@@ -664,7 +663,7 @@ mod tests {
 
     use super::*;
 
-    struct Write(u32);
+    pub(super) struct Write(pub u32);
 
     impl Payload for Write {
         type Gather = ();
@@ -684,43 +683,38 @@ mod tests {
         }
     }
 
+    pub(super) fn contact(slowest_request: Duration) -> Contact {
+        let (id, address) = (LenderId(0), ([127, 0, 0, 1], 1).into());
+        Contact { id, address, is_up: true, is_copying: false, relays: false, sheds: false, slowest_request }
+    }
+
+    /// One that is open, with copies on the first two lenders.
+    pub(super) fn route(slab: u32, epoch: u32) -> Route {
+        Route {
+            id: Slab(slab).id(1),
+            bytes: 0,
+            epoch: Epoch(epoch),
+            floor: Epoch(0),
+            written: Arc::default(),
+            copies: (0..2).map(Peer).collect(),
+            filling: None,
+            writing: Writing::Open,
+            lacks_room: false,
+            awaits_repair: false,
+            awaits_fence: false,
+        }
+    }
+
     /// Whether a large write fails, after so many rounds in which two connections answer a small one and are then closed.
     fn is_given_up(losses: u32, small_is_answered_first: bool) -> bool {
         let (view, peers, step) = (Arc::<View>::default(), [0, 1].map(Peer), Duration::from_millis(200));
-        let address = ([127, 0, 0, 1], 1).into();
-        let contact = Contact {
-            id: LenderId(0),
-            address,
-            is_up: true,
-            is_copying: false,
-            relays: false,
-            sheds: false,
-            slowest_request: step,
-        };
-        let route = |slab, epoch| {
-            let (id, copies, writing) = (Slab(slab).id(1), peers.into_iter().collect(), Writing::Open);
-            Some(Route {
-                id,
-                bytes: 0,
-                epoch: Epoch(epoch),
-                floor: Epoch(0),
-                written: Arc::default(),
-                copies,
-                filling: None,
-                writing,
-                lacks_room: false,
-                awaits_repair: false,
-                awaits_fence: false,
-            })
-        };
         let config = Config { unreachable_timeout: 10 * step, ..Config::new(JobId(1), Secret::from_bytes(b"")) };
         let (mut dispatcher, mut completions) = (Dispatcher::new(Arc::clone(&view), &config, 0), Vec::new());
         let reply = Reply { tag: 0, status: Status::Done, credit_bytes: u32::MAX, delay_us: 0 };
         let links = peers.map(|peer| LinkId::direct(Class::WriteBack, peer));
         for round in 1..=losses {
-            view.change(|it| {
-                (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![route(0, round), route(1, 0)], step)
-            });
+            let routes = vec![Some(route(0, round)), Some(route(1, 0))];
+            view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact(step); 2], routes, step));
             dispatcher.handle_request(Slab(1), Class::WriteBack, 0, Write(8));
             if small_is_answered_first {
                 links.into_iter().for_each(|link| dispatcher.handle_replies(link, &[reply]));

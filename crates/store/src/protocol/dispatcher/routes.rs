@@ -48,7 +48,7 @@ impl Routes {
         if version.needs_new_epoch() {
             notices.push(Notice::Fence(id, epoch));
         }
-        audits_now == audits || crate::protocol::tries("no-resend")
+        audits_now == audits
     }
 
     /// Counts traffic to a slab whose route is known.

@@ -92,9 +92,10 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
-    use farside_wire::{Epoch, JobId, LenderId, Secret, Version};
+    use farside_wire::{Epoch, JobId, Secret, Version};
 
-    use super::super::{Config, Contact, Part, Reply, Route, Status, View, Writing};
+    use super::super::tests::{contact, route};
+    use super::super::{Config, Part, Reply, Status, View};
     use super::*;
 
     struct Read;
@@ -120,25 +121,8 @@ mod tests {
     const PATIENCE: Duration = Duration::from_millis(400);
 
     fn with_a_read() -> Dispatcher<Read> {
-        let (view, patience) = (Arc::<View>::default(), PATIENCE);
-        let (id, address, slowest_request) = (LenderId(0), ([127, 0, 0, 1], 1).into(), Duration::ZERO);
-        let contact =
-            Contact { id, address, is_up: true, is_copying: false, relays: false, sheds: false, slowest_request };
-        let (id, epoch, copies, writing) = (Slab(0).id(1), Epoch(0), (0..2).map(Peer).collect(), Writing::Open);
-        let route = Route {
-            id,
-            bytes: 0,
-            epoch,
-            floor: epoch,
-            written: Arc::default(),
-            copies,
-            filling: None,
-            writing,
-            lacks_room: false,
-            awaits_repair: false,
-            awaits_fence: false,
-        };
-        view.change(|it| (it.contacts, it.routes, it.patience) = (vec![contact; 2], vec![Some(route)], patience));
+        let (view, contacts) = (Arc::<View>::default(), vec![contact(Duration::ZERO); 2]);
+        view.change(|it| (it.contacts, it.routes, it.patience) = (contacts, vec![Some(route(0, 0))], PATIENCE));
         let mut dispatcher = Dispatcher::new(view, &Config::new(JobId(1), Secret::from_bytes(b"")), 0);
         dispatcher.handle_request(Slab(0), Class::Demand, 0, Read);
         dispatcher

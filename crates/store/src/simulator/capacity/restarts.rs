@@ -287,6 +287,26 @@ fn a_new_step_waits_for_lenders_that_have_left_and_only_for_the_rest_of_their_ti
 }
 
 #[test]
+fn a_job_that_begins_while_lenders_are_stopping_waits_for_them_and_only_for_their_time() {
+    for do_return in [true, false] {
+        let mut cluster = Cluster::new(0, &Vec::from_iter((0..4).map(|host| (host, UNITS))), 1, 2);
+        cluster.stop_together(2);
+        // It has never seen those two lend.
+        cluster.jobs[0].view.change(|tables| tables.outlook = Arc::default());
+        cluster.begin_next_step();
+        let stop_deadline = cluster.now;
+        cluster.ask_for(35);
+        assert!(!cluster.is_answered_within(LONGEST_RESTART / 2, stop_deadline), "it was refused at once");
+        for index in (0..2).filter(|_| do_return) {
+            cluster.leave(index);
+            cluster.start_successor(index);
+        }
+        assert!(cluster.is_answered_within(LONGEST_RESTART, stop_deadline));
+        assert_eq!(cluster.jobs[0].refusals, u32::from(!do_return));
+    }
+}
+
+#[test]
 fn a_waiting_allocation_is_not_refused_before_the_successors_hold_its_reservation() {
     let mut cluster = Cluster::new(0, &Vec::from_iter((0..4).map(|host| (host, UNITS))), 1, 2);
     cluster.hold(0, UNITS - 4);

@@ -40,7 +40,7 @@ impl World {
         self.run_with_a_snapshot(false, usize::MAX)
     }
 
-    /// The machine is resumed while the first writes that it has lost are still in flight, so that others can make up their count.
+    /// The machine is resumed while the first writes that it has lost are still in flight, so that others could make up their count.
     pub fn run_with_a_lender_resumed_in_an_instant(self, max_channels: usize) -> Tally {
         self.run_with_a_snapshot(true, max_channels)
     }

@@ -128,6 +128,13 @@ impl Audience {
         self.state().note_departures(has_stopped);
     }
 
+    /// The same for lenders that left just before the job began. Call it before any program runs.
+    pub fn note_earlier_departures(&self, lenders: Vec<Member>) {
+        let mut state = self.state();
+        state.departures = lenders.into_iter().map(|lender| Departure { lender, at: SystemTime::now() }).collect();
+        state.note_members();
+    }
+
     /// The job is due the lenders that hold its reservation, even if one is lost before any program has heard from it.
     pub fn note_reservation(&self, held: &BTreeMap<LenderId, u64>) {
         let mut state = self.state();

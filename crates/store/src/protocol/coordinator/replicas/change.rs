@@ -175,7 +175,12 @@ impl Replicas {
         for &peer in copies.iter().filter(|peer| !self.entrusted.contains(peer)) {
             peers.send(
                 peer,
-                Command::Entrust { slab: self.id, epoch: self.epoch, floor: self.floor, version: self.written.begin_audit() },
+                Command::Entrust {
+                    slab: self.id,
+                    epoch: self.epoch,
+                    floor: self.floor,
+                    version: self.written.begin_audit(),
+                },
             );
         }
         (self.entrusted, self.needs_fence) = (copies, true);
@@ -303,6 +308,7 @@ mod tests {
     use super::*;
     use crate::protocol::coordinator::peers::Loss;
     use crate::protocol::coordinator::standby::Standbys;
+    use crate::protocol::view::Writing;
 
     #[test]
     fn writes_wait_for_a_repair_whose_lost_lender_has_returned_only_the_second_time() {
@@ -330,6 +336,22 @@ mod tests {
             slab.change.take().is_some_and(|change| change.new.is_some())
         });
         assert_eq!(goes_on, [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_route_promises_a_fence_only_if_its_lost_lenders_return_would_not_open_it() {
+        let (mut peers, id) = (Peers::with_lenders(&[1; 3]), SlabId(0));
+        let mut slab = Replicas::new(id, 0, (0..2).map(Peer).collect(), Standbys::new(id, 0));
+        let all_up = Peers::with_lenders(&[1; 3]);
+        peers.handle_loss(Peer(1), Loss::Silent);
+        for has_write_failed in [false, true] {
+            if has_write_failed {
+                slab.request_fence(slab.epoch);
+            }
+            let route = slab.route(&peers, Duration::MAX);
+            assert!(route.awaits_repair && route.awaits_fence == has_write_failed);
+            assert_eq!(slab.route(&all_up, Duration::MAX).writing == Writing::Open, !route.awaits_fence);
+        }
     }
 
     #[test]

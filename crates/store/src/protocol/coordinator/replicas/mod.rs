@@ -223,6 +223,17 @@ impl Replicas {
         self.is_queued && self.change.is_none() && !self.is_urgent && !self.is_hopeless(peers)
     }
 
+    /// Whether a new copy is being filled, at the first try. That fails if its bytes stand still.
+    pub fn is_being_copied(&self) -> bool {
+        let new = self.change.as_ref().and_then(|change| change.new);
+        self.failed_pulls == 0 && new.is_some_and(|new| new.stage != Stage::Ordered)
+    }
+
+    /// Whether it has room for a new copy, and that is being filled or waits for its turn.
+    pub fn is_on_its_way(&self) -> bool {
+        !self.lacks_room && (self.is_being_copied() || (self.is_queued && self.failed_pulls == 0))
+    }
+
     /// Sorts first the slabs that writes are waiting for, and then those that have lost a copy.
     pub fn precedence(&self, peers: &Peers) -> impl Ord + use<> {
         (!self.is_urgent, self.hosts_in_reach(peers) >= 2)
