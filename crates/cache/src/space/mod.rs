@@ -50,10 +50,6 @@ const CORES_PER_STRIPE: usize = 4;
 /// Vacant lines in which stray reads may have zero pages mapped, each with a page table.
 const MAX_STRAY_LINES: usize = 64;
 
-/// The most lines in an arena's slab, for a comparison.
-static TRIAL_SLAB_LINES: std::sync::LazyLock<Option<usize>> =
-    std::sync::LazyLock::new(|| std::env::var("TRIAL_SLAB_LINES").ok()?.parse().ok());
-
 /// Why an allocation failed.
 #[derive(Debug, thiserror::Error)]
 pub enum AllocError {
@@ -466,8 +462,6 @@ impl AddressSpace {
             let generous = stripe.growth_lines(reserved).min(needed + spare_left).min(limit - reserved).max(needed);
             let [slab_lines, small_lines] =
                 self.store.slab_limits().map(|bytes| usize::try_from(bytes).unwrap_or(usize::MAX) / LINE_BYTES);
-            let is_arena = limit > reserved + needed;
-            let slab_lines = TRIAL_SLAB_LINES.filter(|_| is_arena).unwrap_or(slab_lines);
             let count_for = |lines: usize| stripe.slab_count(lines, reserved).max(stripe.count_of(lines, slab_lines));
             let mut attempt = |lines: usize, slabs: usize| {
                 let reserve = if lines > needed { Store::reserve_spare } else { Store::reserve };
