@@ -1,6 +1,7 @@
 # A count for each writer, against a resumed lender
 
 **Outcome:** built and reverted. It closes [the race that is left](bugs/lender-resumed-from-a-snapshot-is-believed.md#what-is-left) in the simulator, but is exact only for a job of up to 8 channels. So the bug is open.
+A second try [kept the two parts](#what-was-kept) that need no further count. They close the race for one channel, and halve it for three.
 
 ## The problem
 
@@ -58,6 +59,37 @@ The times are from `cargo bench -p farside-store`, in three alternating runs on 
 
 The next try should keep both parts and shrink the first. A channel could hold a count only while it has writes to that slab in flight, and a request could list only the counts that the slab has ever used, which for most slabs should be one or two.
 That needs headers and parts of varying length.
+
+## What was kept
+
+The second try asked how much of the cure works with the one count that there is. It is two parts:
+
+1. **A write names its channel's earlier writes.** They are on the same connection, so a sound copy has admitted them. The write adds their number to the completed ones, and a copy that has lost one cannot make up for it with the next.
+2. **A write that an audit has overtaken goes again,** as above. It is in [`write_count.rs`](../crates/store/src/protocol/write_count.rs).
+
+| Seeds that failed | One channel, of 3,000 | Three channels, of 2,000 | Of the latter, by an old read |
+|---|---|---|---|
+| Neither | 27 | 48 | 17 |
+| Only 1 | 7 | 28 | 10 |
+| Only 2 | 5 | 24 | 14 |
+| Both | **0**, and 0 of 20,000 | 20 | 9 |
+
+The commit "Let the sweep of resumptions have a single channel" has the switches: `TRIAL` takes `one-channel`, `no-chain` and `no-resend` in the command above. The story now always gives the job its two idle seconds.
+Without either part, two seeds of `a_lender_that_is_resumed_amid_the_writes_of_one_channel…` fail.
+
+**Cost.** No message grows. A write costs an addition, two loads and a memory fence. A write whose acknowledgement is unread when its slab is fenced or verified is sent once more; those that had not yet arrived always were.
+That takes a fault, a drain or a hot slab.
+
+**A wrong turn.** The first sweep of one channel failed in the very seeds that three did. The story makes its channels anew, after they had been cut down to one.
+
+**The list of varying length was not built.** It rests on most slabs having one or two writers. But threads that scatter into one table each drain to every slab of it, and they are the ones that gather in bundles of 32 parts.
+So, by reading, the jobs that the cost would hit have a count for each core in any case. Three other ways were worked through on paper:
+
+| Option | Against it |
+|---|---|
+| A few counts, which channels lease | A channel that finds none free waits for a thread that may be asleep, or fences the slab, or has the old race |
+| A read's reply has the copy's count, and the job asks exactly only if that leaves a doubt | Under mixed reads and writes it mostly does, and each such read takes a second round trip |
+| Distrust a slab while a write to it is older than any resumption takes | A snapshot can be resumed in less time than a write waits on a full link. And the check that would follow has the same count |
 
 ## Why not the digest
 

@@ -18,7 +18,9 @@ are those of any other write. Hence readers, releases, syncs and forks wait for 
 **Dirty pages stay mapped.** The first plan was to hold their write-backs too, outside the window. But a page in flight cannot be mapped, and a random writer soon touches one again. So eviction passes over such lines, and a write-back that was in flight
 is *withdrawn*: it takes the path of a write that has failed under a sync, and its pages come back dirty. Two things make that safe.
 
-- The write may still land. So it is withdrawn only once the route says that a fence comes before the next write, of any lane. That rests on reasoning: without the rule, the 400 worlds of the short test still pass.
+- The write may still land. So it is withdrawn only once the route says that a fence comes before the next write, of any lane. Without the rule, the 400 worlds of the short test still pass, most likely as the simulator's coordinator hears of a failed write at its very next step.
+  So two scripted tests hold it: `a_write_that_may_still_land_is_withdrawn_only…` for the channel, and `a_route_promises_a_fence_only…` for the coordinator.
+  The simulator's model was read again for this. In a story without withdrawals it is the old one. With them, a copy may have a withdrawn value only until a later write to that cell completes, and writes must still complete in order. So it is no looser than the contract.
 - A sync may have counted on it. So a sync begins again if any write was withdrawn meanwhile. Its own writes never are.
 
 ## What else stood in the way

@@ -24,10 +24,10 @@
 
 ## What is left
 
-- A count does not say *which* writes a copy has. If the resumed copy has or gets as many other writes as it has lost, it passes until those complete. They must have been addressed to that slab before the first lost one completed.
-  So the machine has to crash, and be back, while writes are in flight that are as old as the slab's first after the snapshot. We had taken that for too narrow to meet, but the first form of the simulator's story, in which a resumption takes no time, read old values in 3 of 300 seeds.
-  That form is kept as a test that is expected to fail. [A count for each writer](../a-count-for-each-writer.md) was built, and took it from 66 of 3,000 seeds to 0 of 6,000. It was reverted, as it is exact only with a count for each of a job's channels in every request.
-- In the same window, a lost write's acknowledgement may be read only after a fence or a verification has passed the copy. A sync or a pull then counts on that copy. The same attempt found this, and has its cure.
+- A count does not say *which* writes a copy has. If the resumed copy has or gets as many of *other channels'* writes as it has lost, it passes until those complete. They must have been addressed to that slab before the first lost one completed.
+  So the machine has to crash, and be back, while two threads have writes in flight that are as old as the slab's first after the snapshot. The simulator's story in which a resumption takes no time fails so in 20 of 2,000 seeds, and is kept as a test that is expected to fail.
+  [A count for each writer](../a-count-for-each-writer.md) took it to 0 of 6,000. It was reverted, as it is exact only with a count for each of a job's channels in every request.
+  [Two parts of it that cost nothing](../a-count-for-each-writer.md#what-was-kept) are in use. With them, no seed fails in which the job has one channel.
 - A copy that comes back from before its move takes up room until its slab is released or the job ends.
 - Beside a suspended job, caretakers [refresh an old copy](stopping-lender-counts-on-a-resumed-copy.md) from the other. If that is lost first, the job ends with 69 when it needs that slab, and reads nothing old.
 

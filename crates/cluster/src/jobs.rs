@@ -18,6 +18,7 @@ use crate::liveness_probe::{self, Caller, Presence};
 
 /// By then an [unlisted](is_any_unlisted) job's agent or its lenders have written its entry again, if any of them can.
 pub const RELISTING_TIME: Duration = Duration::from_secs(15);
+const RELISTING_PAUSE: Duration = Duration::from_millis(200);
 
 /// The jobs that count, for quotas, the queue, risks and every command that shows jobs. It makes the others dormant.
 pub fn list(directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
@@ -45,7 +46,6 @@ pub fn list_awaiting(
     directory: &Directory,
     secret: &Secret,
 ) -> Result<Jobs, Error> {
-    const PAUSE: Duration = Duration::from_millis(200);
     let began = Instant::now();
     loop {
         let jobs = list(directory, secret)?;
@@ -56,7 +56,26 @@ pub fn list_awaiting(
         {
             return Ok(jobs);
         }
-        std::thread::sleep(PAUSE);
+        std::thread::sleep(RELISTING_PAUSE);
+    }
+}
+
+/// The same for a command that means a living job, by its id or its name. That name may also be an earlier job's, which only a backup has.
+pub fn list_awaiting_living(wanted: &str, directory: &Directory, secret: &Secret) -> Result<Jobs, Error> {
+    let may_have_gone = |job: &JobRecord| liveness_probe::call(job) == Presence::Unknown;
+    let is_surely_meant = |job: &JobRecord| job.id.to_string() == wanted || (job.name == wanted && !may_have_gone(job));
+    let began = Instant::now();
+    loop {
+        let jobs = list_awaiting(is_surely_meant, directory, secret)?;
+        // A job with a lease goes before any without.
+        let has_lease = jobs.leased.iter().any(|job| job.name == wanted);
+        let rivals = if has_lease { &jobs.leased } else { &jobs.lapsed };
+        let rivals = Vec::from_iter(rivals.iter().filter(|job| job.name == wanted));
+        // One that only a restored backup has is soon taken off the list.
+        if rivals.len() < 2 || began.elapsed() >= RELISTING_TIME || !rivals.into_iter().any(may_have_gone) {
+            return Ok(jobs);
+        }
+        std::thread::sleep(RELISTING_PAUSE);
     }
 }
 
@@ -121,6 +140,11 @@ fn may_lack_any(listed: &[JobRecord], directory: &Directory, secret: &Secret) ->
         return Ok(true);
     }
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
+    // The roster may be a backup's, and its lenders long replaced: at the same addresses, or at others.
+    let has_successor = answers.iter().any(|it| it.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse));
+    if has_successor || (!answers.is_empty() && answers.iter().all(Result::is_err)) {
+        return Ok(true);
+    }
     let known = answers.iter().flatten().flat_map(|report| report.connected.iter().chain(&report.holders));
     is_any_unlisted(known.copied(), listed, directory)
 }

@@ -139,6 +139,13 @@ impl Cluster {
         self.lenders.insert(lender, new);
     }
 
+    /// The same, with these options of `farside lend` instead of the cluster's.
+    pub fn restart_with(&mut self, lender: usize, options: &[&str]) {
+        let usual = std::mem::replace(&mut self.lender_options, options.iter().map(ToString::to_string).collect());
+        self.restart(lender);
+        self.lender_options = usual;
+    }
+
     fn start_lender(&self, number: usize, listen: SocketAddr, proxy: Option<Proxy>) -> Lender {
         let mut command = self.farside(&["lend", "--threads=1", "--log-json", "--listen", &listen.to_string()]);
         command.args(proxy.iter().map(|proxy| format!("--advertise={}", proxy.address())));

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use farside_cluster::cluster::{self, ClusterOptions};
 use farside_cluster::directory::{BudgetAnswer, BudgetOrder, BudgetSize, Directory, JobRecord, LEASE_TIME, printable};
-use farside_cluster::host;
 use farside_cluster::values::{self, show_size};
+use farside_cluster::{host, jobs};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An agent that is heard answers at once. Any other has lost its lease by then.
@@ -76,7 +76,8 @@ pub fn run(options: &Options) -> Result<()> {
 }
 
 fn find(wanted: &str, directory: &Directory) -> Result<JobRecord> {
-    let mut jobs = directory.jobs().map_err(cluster::with_cure)?.leased;
+    let mut jobs =
+        jobs::list_awaiting_living(wanted, directory, &cluster::secret()?).map_err(cluster::with_cure)?.leased;
     jobs.retain(|job| job.has_started() && (job.name == wanted || job.id.to_string() == wanted));
     if jobs.len() > 1 {
         let ids = Vec::from_iter(jobs.iter().map(|job| format!("{} ({})", job.id, job.owner)));

@@ -11,7 +11,7 @@ use farside_cluster::directory::{Cancellation, Directory, Error, JobRecord, LEAS
 use farside_wire::{JobId, Secret};
 
 use farside_cluster::cluster::{self, ClusterOptions};
-use farside_cluster::liveness_probe::{self, Caller, Presence};
+use farside_cluster::liveness_probe::{Caller, Presence};
 use farside_cluster::{host, jobs, reruns, values};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -36,20 +36,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<()> {
     let (directory, secret, wanted) = (options.cluster.directory()?, cluster::secret()?, printable(&options.job));
-    let began = Instant::now();
-    let (jobs, silent) = loop {
-        let (jobs, silent) = candidates(options, &directory, &secret)?;
-        // One that only a restored backup has is soon taken off the list.
-        let may_have_gone = |job| liveness_probe::call(job) == Presence::Unknown;
-        if jobs.len() < 2
-            || options.forget
-            || began.elapsed() >= jobs::RELISTING_TIME
-            || !jobs.iter().any(may_have_gone)
-        {
-            break (jobs, silent);
-        }
-        std::thread::sleep(POLL_INTERVAL);
-    };
+    let (jobs, silent) = candidates(options, &directory, &secret)?;
     let job = match &jobs[..] {
         [] => bail!("no job is called {wanted}. `farside status` lists the jobs"),
         [job] => job,
@@ -101,11 +88,12 @@ pub fn run(options: &Options) -> Result<()> {
 fn candidates(options: &Options, directory: &Directory, secret: &Secret) -> Result<(Vec<JobRecord>, Vec<JobId>)> {
     let wanted = printable(&options.job);
     let is_named = |job: &JobRecord| job.name == wanted || job.id.to_string() == wanted;
-    // After a restore of etcd, the name may be that of an earlier job, which only the backup has.
-    let is_surely_meant = |job: &JobRecord| {
-        is_named(job) && (options.forget || job.name != wanted || liveness_probe::call(job) != Presence::Unknown)
+    let listed = if options.forget {
+        jobs::list_awaiting(is_named, directory, secret)
+    } else {
+        jobs::list_awaiting_living(&wanted, directory, secret)
     };
-    let mut listed = jobs::list_awaiting(is_surely_meant, directory, secret).map_err(cluster::with_cure)?;
+    let mut listed = listed.map_err(cluster::with_cure)?;
     // A rerun can wait for a job that is no longer shown. But those must not get in the way of a name.
     if options.forget && !listed.lapsed.iter().any(is_named) {
         listed = jobs::with_dormant(directory).map_err(cluster::with_cure)?;

@@ -233,8 +233,8 @@ fn a_cancellation_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
     wait_until("the job's end", || !job.process.is_running());
 }
 
-#[test]
-fn a_cancellation_passes_over_a_namesake_that_only_the_backup_has() {
+/// Runs a command just after the restore of a backup that has an earlier job of the same name. Returns the present job.
+fn command_beside_a_backups_namesake(arguments: &[&str], restarts_lenders: bool) -> (Cluster, Proxy, Ledger) {
     let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
     let last_nights = Ledger::filled(&cluster, &["--name=nightly"]);
     // This etcd does not sync its log.
@@ -242,14 +242,36 @@ fn a_cancellation_passes_over_a_namesake_that_only_the_backup_has() {
     restart_etcd_after(&mut cluster, "rm -r backup && cp -r etcd backup");
     cluster.farside(&["cancel", "nightly"]).success();
     wait_until("the first job's end", || !last_nights.process.is_running());
+    for lender in (0..3).filter(|_| restarts_lenders) {
+        assert_eq!(cluster.stop(lender), 0);
+        cluster.restart_with(lender, &["--capacity=192MiB", &through_proxy]);
+    }
     let job = Ledger::filled(&cluster, &["--name=nightly", &through_proxy]);
     proxy.set_cut(true);
     restart_etcd_after(&mut cluster, RESTORE);
-    let cancel = cluster.farside(&["cancel", "nightly"]).start();
+    let command = cluster.farside(arguments).start();
     std::thread::sleep(Duration::from_secs(1));
     proxy.set_cut(false);
-    cancel.finish().success();
+    command.finish().success();
+    (cluster, proxy, job)
+}
+
+#[test]
+fn a_cancellation_passes_over_a_namesake_that_only_the_backup_has() {
+    let (_cluster, _proxy, job) = command_beside_a_backups_namesake(&["cancel", "nightly"], false);
     wait_until("the job's end", || !job.process.is_running());
+}
+
+#[test]
+fn a_cancellation_passes_over_a_backups_namesake_although_the_lenders_were_restarted_since() {
+    let (_cluster, _proxy, job) = command_beside_a_backups_namesake(&["cancel", "nightly"], true);
+    wait_until("the job's end", || !job.process.is_running());
+}
+
+#[test]
+fn a_new_budget_passes_over_a_namesake_that_only_the_backup_has() {
+    let (_cluster, _proxy, mut job) = command_beside_a_backups_namesake(&["budget", "nightly", "100MiB"], false);
+    job.run(&["check"]);
 }
 
 #[test]
