@@ -237,6 +237,11 @@ fn a_cancellation_waits_for_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
 fn command_beside_a_backups_namesake(arguments: &[&str], restarts_lenders: bool) -> (Cluster, Proxy, Ledger) {
     let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
     let last_nights = Ledger::filled(&cluster, &["--name=nightly"]);
+    // A backup that has the mark of the last outage would make any command wait.
+    let directory = cluster.directory();
+    wait_until("the lenders to be back", || directory.members().is_ok_and(|members| members.len() == 3));
+    std::thread::sleep(farside_cluster::directory::SETTLING_TIME);
+    wait_until("the mark to go", || directory.is_settling().is_ok_and(|is_settling| !is_settling));
     // This etcd does not sync its log.
     std::thread::sleep(Duration::from_secs(1));
     restart_etcd_after(&mut cluster, "rm -r backup && cp -r etcd backup");
