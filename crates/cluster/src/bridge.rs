@@ -46,13 +46,13 @@ pub fn size_question(job: JobId, secret: &Secret) -> [u8; BRIDGE_PASS_BYTES] {
 pub struct Sizes {
     /// Of those that the lenders have granted.
     pub granted_bytes: u64,
-    /// With those that the job is asking for.
+    /// With those that lenders have been asked for. A request that waits for room is at none, and does not count.
     pub requested_bytes: u64,
 }
 
 impl From<&SharedJobState> for Sizes {
     fn from(job_state: &SharedJobState) -> Self {
-        Self { granted_bytes: job_state.granted_bytes(), requested_bytes: job_state.reserved_bytes() }
+        Self { granted_bytes: job_state.granted_bytes(), requested_bytes: job_state.asked_bytes() }
     }
 }
 

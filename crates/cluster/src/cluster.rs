@@ -160,6 +160,11 @@ pub fn ask_all<'a, M: Sync + 'a, T: Send>(
     farside_lender::ask_all(&Vec::from_iter(members), MAX_THREADS, |member| ask(member))
 }
 
+/// Whether another lender has answered in the place of one that was asked, so that the list of those is out of date.
+pub fn is_any_replaced(answers: &[std::io::Result<Report>]) -> bool {
+    answers.iter().any(|answer| answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse))
+}
+
 /// Whether a query has failed because some lender answered: another one, or one with another secret or protocol.
 pub fn is_from_a_lender(error: &io::Error) -> bool {
     // The kernel gives such errors too, as for a firewall.

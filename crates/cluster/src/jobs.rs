@@ -141,8 +141,7 @@ fn may_lack_any(listed: &[JobRecord], directory: &Directory, secret: &Secret) ->
     }
     let answers = cluster::query_all(directory.roster()?.iter().map(|record| &record.member), secret);
     // The roster may be a backup's, and its lenders long replaced: at the same addresses, or at others.
-    let has_successor = answers.iter().any(|it| it.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse));
-    if has_successor || (!answers.is_empty() && answers.iter().all(Result::is_err)) {
+    if cluster::is_any_replaced(&answers) || (!answers.is_empty() && answers.iter().all(Result::is_err)) {
         return Ok(true);
     }
     let known = answers.iter().flatten().flat_map(|report| report.connected.iter().chain(&report.holders));

@@ -99,7 +99,9 @@ pub struct ProcessSlot {
     pub is_starved: AtomicBool,
     /// What it has on lenders or has asked them for, counting one copy.
     pub reserved_bytes: AtomicU64,
-    /// The part of that which the lenders have granted.
+    /// The part of that which some lender may have. The rest waits for room.
+    pub asked_bytes: AtomicU64,
+    /// The part which the lenders have granted.
     pub granted_bytes: AtomicU64,
     /// Its measured size: what the budget bounds.
     pub local_bytes: AtomicU64,
@@ -247,9 +249,18 @@ impl SharedJobState {
 
     /// The part of [that](Self::reserved_bytes) which the lenders have granted. The rest may be on none of them.
     pub fn granted_bytes(&self) -> u64 {
-        let granted = |slot: &ProcessSlot| slot.granted_bytes.load(SeqCst).min(slot.reserved_bytes.load(SeqCst));
-        let living = self.slots.iter().filter(|slot| granted(slot) > 0 && slot.is_alive());
-        self.orphaned_heaps.left_bytes.load(SeqCst) + living.chain([&self.proxy]).map(granted).sum::<u64>()
+        self.sum_part(|slot| &slot.granted_bytes)
+    }
+
+    /// The same with what lenders have been asked for, and so may have.
+    pub fn asked_bytes(&self) -> u64 {
+        self.sum_part(|slot| &slot.asked_bytes)
+    }
+
+    fn sum_part(&self, part: fn(&ProcessSlot) -> &AtomicU64) -> u64 {
+        let bytes = |slot: &ProcessSlot| part(slot).load(SeqCst).min(slot.reserved_bytes.load(SeqCst));
+        let living = self.slots.iter().filter(|slot| bytes(slot) > 0 && slot.is_alive());
+        self.orphaned_heaps.left_bytes.load(SeqCst) + living.chain([&self.proxy]).map(bytes).sum::<u64>()
     }
 
     /// The sum of [`Self::count_reserved`]. `slot` is the caller's own, and so known to be alive.
@@ -305,6 +316,7 @@ impl ProcessSlot {
             is_seceding,
             is_starved,
             reserved_bytes,
+            asked_bytes,
             granted_bytes,
             local_bytes,
             file_bytes,
@@ -320,6 +332,7 @@ impl ProcessSlot {
         let sizes = [
             share_bytes,
             reserved_bytes,
+            asked_bytes,
             granted_bytes,
             local_bytes,
             file_bytes,

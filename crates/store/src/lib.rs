@@ -49,7 +49,7 @@ pub use farside_wire::{
 };
 pub use in_flight::{LANE_WRITE_BYTES, SocketShare};
 pub use pool::{MAX_SOCKETS, TooFewDescriptors, most_descriptors_at_a_lender};
-pub use protocol::{Completion, Config, Placement, Refused, Slab, Traffic, Unreachable};
+pub use protocol::{Completion, Config, Placement, Refused, Reserved, Slab, Traffic, Unreachable};
 pub use request::{Gather, Op, Request};
 use rustc_hash::FxBuildHasher;
 

@@ -20,6 +20,8 @@ use crate::{cluster, jobs};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Between two tries for a reservation that stays short, unless the members change.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Between two looks at a list of members that is out of date.
+const OLD_LIST_PAUSE: Duration = Duration::from_millis(500);
 
 /// Starts the agent's thread. `members` gives the listed lenders, or `None` once the reservation is given up.
 /// `held` is what they are known to hold.
@@ -49,8 +51,14 @@ pub fn keep(
             }
             let Some(time) = pause.filter(|&time| tried_at.elapsed() >= time) else { continue };
             // One that has left in good order stays in the agent's list for a while.
-            let present = directory.members().unwrap_or_else(|_| before.clone());
+            let members = directory.members().ok();
+            let present = members.as_ref().unwrap_or(&before);
             let reports = cluster::query_all(present.iter(), &secret);
+            // A restored etcd lists lenders that have long been replaced, and lacks others. No share is lost, and no hold is ever lowered.
+            if members.is_some() && (cluster::is_any_replaced(&reports) || directory.is_settling().unwrap_or(false)) {
+                (pause, tried_at) = (Some(OLD_LIST_PAUSE), Instant::now());
+                continue;
+            }
             let lenders = Vec::from_iter(present.iter().zip(reports.iter().map(|it| it.as_ref().ok())));
             let shares = shares_of(&job, &lenders);
             let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use farside_cache::{MIN_BUDGET_BYTES, Share, Standing};
 use farside_launch::{Invitation, Member, ProcessSlot, SharedJobState};
 use farside_shelter::Step;
-use farside_store::Whole;
+use farside_store::{Reserved, Whole};
 use rustix::process::{WaitId, WaitIdOptions};
 use rustix_futex_sync::Mutex;
 
@@ -197,10 +197,11 @@ pub(super) fn ask_for_members() -> Option<Vec<Member>> {
 }
 
 /// Notes what this heap has on the lenders, or is asking for, and returns the sum of the job's heaps.
-pub(super) fn count_reserved(bytes: u64, granted_bytes: u64) -> u64 {
+pub(super) fn count_reserved(Reserved { bytes, asked_bytes, granted_bytes }: Reserved) -> u64 {
     let Some(Job { place: Place { job_state, slot, .. }, .. }) = JOB.get() else { return bytes };
     // As much as the job has had before is within its limit.
     let sum = job_state.count_reserved(slot, bytes, job_state.peak_reserved_bytes.load(SeqCst));
+    slot.asked_bytes.store(asked_bytes, SeqCst);
     slot.granted_bytes.store(granted_bytes, SeqCst);
     job_state.peak_reserved_bytes.fetch_max(if bytes == granted_bytes { sum } else { 0 }, SeqCst);
     sum

@@ -4,6 +4,17 @@ use std::time::Duration;
 
 use farside_wire::{JobId, Member, Secret};
 
+/// The size of a heap's slabs, counting one copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Reserved {
+    /// Of all that it has or wants.
+    pub bytes: u64,
+    /// Of those that a lender may have. A request that waits for room is at none.
+    pub asked_bytes: u64,
+    /// Of those that have been granted.
+    pub granted_bytes: u64,
+}
+
 /// How a job uses the cluster.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -24,8 +35,8 @@ pub struct Config {
     pub least_patience: Duration,
     /// The most that the slabs of all the job's heaps may add up to.
     pub limit_bytes: Option<u64>,
-    /// Is told what this heap has or asks for, and how much of that has been granted. It returns the sum of the job's heaps.
-    pub count_reserved: fn(u64, u64) -> u64,
+    /// Is told what this heap has or wants. It returns the sum of the job's heaps.
+    pub count_reserved: fn(Reserved) -> u64,
     /// Is called every second while the job reaches too few lenders. It returns some or all that the directory has just listed, or `None`
     /// if that has not been read. It must not wait.
     pub ask_for_members: fn() -> Option<Vec<Member>>,
@@ -72,7 +83,7 @@ impl Config {
             is_child: false,
             least_patience: LEAST_PATIENCE,
             limit_bytes: None,
-            count_reserved: |bytes, _| bytes,
+            count_reserved: |reserved| reserved.bytes,
             ask_for_members: || Some(Vec::new()),
             note_waking: || (),
             reserved_bytes: 0,

@@ -31,7 +31,7 @@ mod outcome;
 mod view;
 mod write_count;
 
-pub use config::Config;
+pub use config::{Config, Reserved};
 pub use coordinator::Placement;
 pub(crate) use coordinator::{Action, Coordinator, Grant, Loss, slab_limits};
 #[cfg(test)]

@@ -280,6 +280,38 @@ fn a_new_budget_passes_over_a_namesake_that_only_the_backup_has() {
 }
 
 #[test]
+fn a_backup_from_before_a_rolling_restart_enlarges_no_reservation() {
+    let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
+    cluster.add_lender();
+    let directory = cluster.directory();
+    wait_until("the lenders to be back", || directory.members().is_ok_and(|members| members.len() == 4));
+    // This etcd does not sync its log.
+    std::thread::sleep(Duration::from_secs(1));
+    restart_etcd_after(&mut cluster, "rm -r backup && cp -r etcd backup");
+    let old = Vec::from_iter(directory.roster().unwrap().into_iter().map(|record| record.member.id));
+    for lender in 0..3 {
+        cluster.restart(lender);
+    }
+    cluster.restart_with(3, &["--capacity=192MiB", &through_proxy]);
+    let new_members = || directory.members().map_or(0, |all| all.iter().filter(|it| !old.contains(&it.id)).count());
+    wait_until("the successors", || new_members() == 4);
+    let mut job = Ledger::start(&cluster, &["--reserve=100MiB"]);
+    job.run(&["check"]);
+    let largest_hold = |cluster: &Cluster| cluster.status().lenders.iter().map(|lender| lender.held_bytes).max();
+    let before = largest_hold(&cluster);
+
+    // One successor is slow to register again.
+    proxy.set_cut(true);
+    restart_etcd_after(&mut cluster, RESTORE);
+    wait_until("the others to register", || new_members() == 3);
+    std::thread::sleep(Duration::from_secs(2));
+    let after = largest_hold(&cluster);
+    // Once the backup's lease has lapsed, that lender does count as lost.
+    let is_still_listed = directory.members().unwrap().len() == 4;
+    assert!(after == before || !is_still_listed, "{before:?} became {after:?}");
+}
+
+#[test]
 fn a_quota_counts_a_job_that_a_restored_etcd_has_yet_to_hear_of() {
     let (mut cluster, proxy, through_proxy) = cluster_with_a_backup();
     let first = submit(&cluster, &[&through_proxy]);

@@ -1,6 +1,6 @@
 //! All lenders are told to stop at once, as by a package's upgrade on every machine.
 
-use farside_e2e::{Cluster, Ledger, Program, Run, Signal, wait_until};
+use farside_e2e::{Cluster, Ledger, Program, Run, Signal, wait_for, wait_until};
 
 fn stop_all_beside_a_job(lenders: usize) -> (Cluster, Ledger) {
     let cluster = Cluster::with_options(lenders, &["--capacity=256MiB", "--stop-timeout=2s"], false);
@@ -72,6 +72,21 @@ fn a_job_without_a_reservation_that_begins_while_lenders_are_away_waits_for_thei
     (0..2).for_each(|lender| cluster.restart(lender));
     assert_eq!(job.answer(), "ok", "{}", job.process.stderr());
     job.run(&["write", "check"]);
+}
+
+#[test]
+fn an_allocation_that_waits_in_a_suspended_job_awaits_no_repair() {
+    let mut cluster = Cluster::start(4, "128MiB");
+    let mut job = Ledger::start(&cluster, &[]);
+    job.run(&["check"]);
+    (0..2).for_each(|lender| assert_eq!(cluster.stop(lender), 0));
+    job.begin("allocate 140");
+    job.process.wait_for_output("waits for");
+    job.process.signal(Signal::STOP);
+    // The first successors crash, empty. With two hosts lost, the job's size is compared with what the lenders show.
+    [0, 1, 0, 1].into_iter().for_each(|lender| cluster.restart(lender));
+    let status = wait_for("the risks to be known", || Some(cluster.status()).filter(|it| it.are_risks_known));
+    assert_eq!(status.under_replicated_bytes, 0);
 }
 
 #[test]

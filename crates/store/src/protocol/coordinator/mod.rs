@@ -52,7 +52,7 @@ use reservation::{Progress, Reservation};
 use shortfall::Shortfall;
 use syncs::Syncs;
 
-use super::config::{Config, HEARTBEAT_PERIOD, QUICK_HEARTBEAT_PERIOD};
+use super::config::{Config, HEARTBEAT_PERIOD, QUICK_HEARTBEAT_PERIOD, Reserved};
 use super::outcome::{Refused, Unreachable};
 use super::view::{Notice, Peer, Slab, View, Writing};
 
@@ -75,7 +75,7 @@ pub(crate) struct Coordinator {
     heap: JobId,
     is_child: bool,
     limit_bytes: Option<u64>,
-    count_reserved: fn(u64, u64) -> u64,
+    count_reserved: fn(Reserved) -> u64,
     /// The size of all slabs.
     granted_bytes: u64,
     peers: Peers,
@@ -186,7 +186,8 @@ impl Coordinator {
 
     fn reserve(&mut self, ticket: u64, sizes: &[u64], placement: Placement, is_spare: bool) {
         let bytes: u64 = sizes.iter().sum();
-        let jobs_bytes = (self.count_reserved)(self.reserved_bytes() + bytes, self.granted_bytes);
+        let reserved = self.reserved();
+        let jobs_bytes = (self.count_reserved)(Reserved { bytes: reserved.bytes + bytes, ..reserved });
         if self.limit_bytes.is_some_and(|limit_bytes| jobs_bytes > limit_bytes) {
             return self.grants.push((ticket, Err(Refused { limit_bytes: self.limit_bytes, ..self.refusal(bytes) })));
         }
@@ -414,7 +415,7 @@ impl Coordinator {
     /// Acts on the time and on all events so far. Returns how soon it should be called again at the latest.
     pub fn advance(&mut self) -> Duration {
         let sleep = self.do_what_is_due();
-        (self.count_reserved)(self.reserved_bytes(), self.granted_bytes);
+        (self.count_reserved)(self.reserved());
         sleep
     }
 
@@ -519,9 +520,14 @@ impl Coordinator {
         }
     }
 
-    /// The size of all slabs, those being asked for included.
-    fn reserved_bytes(&self) -> u64 {
-        self.granted_bytes + self.reservations.iter().map(Reservation::bytes).sum::<u64>()
+    fn reserved(&self) -> Reserved {
+        let with =
+            |bytes: fn(&Reservation) -> u64| self.granted_bytes + self.reservations.iter().map(bytes).sum::<u64>();
+        Reserved {
+            bytes: with(Reservation::bytes),
+            asked_bytes: with(Reservation::asked_bytes),
+            granted_bytes: self.granted_bytes,
+        }
     }
 
     fn refusal(&self, bytes: u64) -> Refused {

@@ -124,6 +124,11 @@ impl Reservation {
         self.parts.iter().map(|part| part.bytes).sum()
     }
 
+    /// The size of the parts that some lender has been asked for, and has not refused.
+    pub fn asked_bytes(&self) -> u64 {
+        self.parts.iter().filter(|part| !part.holders.is_empty()).map(|part| part.bytes).sum()
+    }
+
     pub fn sizes(&self) -> Vec<u64> {
         self.parts.iter().map(|part| part.bytes).collect()
     }

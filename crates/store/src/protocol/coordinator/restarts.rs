@@ -131,7 +131,7 @@ impl Coordinator {
         };
         match expected.len() {
             0 => false,
-            1 => has_waited,
+            1 => has_waited || self.has_lost_its_hosts(),
             _ => has_waited || peers.is_cut_off() || may_fit(),
         }
     }

@@ -262,6 +262,27 @@ fn an_allocation_waits_for_restarts_until_an_explicit_timeout_and_no_longer() {
 }
 
 #[test]
+fn an_allocation_with_an_explicit_timeout_waits_for_one_of_two_lenders_that_has_left() {
+    const TIMEOUT: Duration = Duration::from_secs(40);
+    for do_return in [true, false] {
+        let mut cluster = Cluster::new(0, &[(0, UNITS), (1, UNITS)], 1, 2);
+        cluster.configure(|config| Config { unreachable_timeout: TIMEOUT, ..config });
+        (0..50).for_each(|_| cluster.step());
+        assert!(cluster.take(0, &[2; 5]));
+        cluster.stop_together(1);
+        cluster.leave(0);
+        (0..150).for_each(|_| cluster.step_unchecked());
+        cluster.ask_for(5);
+        assert!(!cluster.is_answered_within(TIMEOUT / 2, cluster.now), "it was refused at once");
+        if do_return {
+            cluster.start_successor(0);
+        }
+        assert!(cluster.is_answered_within(TIMEOUT, cluster.now));
+        assert_eq!(cluster.jobs[0].refusals, u32::from(!do_return));
+    }
+}
+
+#[test]
 fn a_new_step_waits_for_lenders_that_have_left_and_only_for_the_rest_of_their_time() {
     const REST: Duration = Duration::from_secs(30);
     for (staying, do_return) in [(2, true), (2, false), (0, true), (0, false)] {

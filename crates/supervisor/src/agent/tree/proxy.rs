@@ -11,7 +11,7 @@ use std::time::Duration;
 use farside_abi::LINE_BYTES;
 use farside_launch::proxy::{Outcome, PIECE_BYTES, receive_piece};
 use farside_launch::{Link, Settings, SharedJobState, Wish};
-use farside_store::{Class, Config, Op, Placement, Refused, Request, Slab, Store};
+use farside_store::{Class, Config, Op, Placement, Refused, Request, Reserved, Slab, Store};
 use farside_wire::{JobId, Member};
 
 use super::audience::Audience;
@@ -48,9 +48,10 @@ struct HeapCopy {
     turn: Mutex<()>,
 }
 
-fn count_reserved(bytes: u64, granted_bytes: u64) -> u64 {
+fn count_reserved(Reserved { bytes, asked_bytes, granted_bytes }: Reserved) -> u64 {
     let job_state = JOB_STATE.wait();
     let sum = job_state.count_reserved(&job_state.proxy, bytes, job_state.peak_reserved_bytes.load(SeqCst));
+    job_state.proxy.asked_bytes.store(asked_bytes, SeqCst);
     job_state.proxy.granted_bytes.store(granted_bytes, SeqCst);
     job_state.peak_reserved_bytes.fetch_max(if bytes == granted_bytes { sum } else { 0 }, SeqCst);
     sum
