@@ -242,7 +242,11 @@ impl Report {
             let Some(reports) = slabs.values().any(is_at_risk).then(&mut ask_again).flatten() else { break };
             let later = Self::risks_by_slab(reports.iter().map(|(host, report)| (*host, report)));
             for (slab, risks) in slabs.iter_mut().filter(|(_, risks)| is_at_risk(risks)) {
-                *risks = later.get(slab).copied().unwrap_or_default();
+                let again = later.get(slab).copied().unwrap_or_default();
+                // One that has been seen with two copies may only have met a fence since.
+                if again.under_replicated_bytes <= risks.under_replicated_bytes {
+                    *risks = again;
+                }
             }
         }
         let sum = |bytes: fn(&Risks) -> u64| slabs.values().map(bytes).sum();
