@@ -160,7 +160,9 @@ fn begin_step(welcome: Welcome, status: &str) -> Result<(), Box<dyn Error>> {
 /// What every program of a job needs before it has a heap.
 fn prepare_program(job_state: &'static SharedJobState, is_first: bool) -> Result<(), Box<dyn Error>> {
     sandboxes::do_without_calls(job_state.forbidden_calls.load(SeqCst));
-    local_heap::start(limits::plan().local_heap_bytes)?;
+    local_heap::start(limits::plan().local_heap_bytes).map_err(|error| {
+        format!("cannot reserve addresses: {error}; lift any limit on address space (`ulimit -v unlimited`)")
+    })?;
     // This makes the standard library take its key for threads, before the program can have used them all up.
     drop(std::thread::current());
     crate::c_library::imitated::find();

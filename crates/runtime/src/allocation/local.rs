@@ -5,6 +5,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_void;
 use std::ptr;
+use std::sync::Once;
 use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::AcqRel, Ordering::Relaxed};
 
 use farside_abi::PAGE_BYTES;
@@ -12,6 +13,7 @@ use farside_heap::MIN_ALIGN_BYTES;
 
 use crate::c_library::glibc;
 use crate::state::local_heap;
+use crate::state::thread::Thread;
 
 /// A block of this size has a mapping of its own, so that it is given back at once; unless the program has taken all the mappings
 /// that the kernel allows.
@@ -34,6 +36,20 @@ fn allocate_early(layout: Layout) -> Option<*mut u8> {
     let offset = |used: usize| (base + used).next_multiple_of(layout.align()) - base;
     let take = |used| Some(offset(used) + layout.size()).filter(|&end| end <= EARLY.len());
     USED_BYTES.fetch_update(AcqRel, Relaxed, take).ok().map(|used| EARLY[offset(used)..].as_ptr().cast_mut().cast())
+}
+
+/// Starts the local heap if the profiler has been called from inside glibc's allocator, by a hook that is being tuned.
+/// It is not started for every profile, as its addresses would count against a limit that the program sets.
+fn leave_glibc_if_locked() {
+    const PROFILERS_BYTES: usize = 2 << 30;
+    static STARTED: Once = Once::new();
+    if !local_heap::is_started() && Thread::current().is_in_glibcs_allocator.get() {
+        STARTED.call_once(|| {
+            if local_heap::start(PROFILERS_BYTES).is_err() {
+                glibc::end_job("the profiler cannot reserve addresses; lift any limit on them (`ulimit -v unlimited`)");
+            }
+        });
+    }
 }
 
 fn is_large(layout: Layout) -> bool {
@@ -59,6 +75,7 @@ fn granted(block: *mut u8) -> *mut u8 {
 // SAFETY: each source gives blocks of the layout, and each block goes back to the source that it came from.
 unsafe impl GlobalAlloc for Local {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        leave_glibc_if_locked();
         granted(if is_large(layout) {
             let block = local_heap::map_block(layout.size());
             if block.is_null() && local_heap::is_started() { local_heap::allocate(layout) } else { block }
@@ -107,7 +124,8 @@ unsafe impl GlobalAlloc for Local {
             } else if EARLY.as_ptr_range().contains(&block.cast_const().cast()) {
                 let start = block.addr() - EARLY.as_ptr().addr();
                 let _ = USED_BYTES.compare_exchange(start + layout.size(), start, AcqRel, Relaxed);
-            } else {
+            } else if !Thread::current().is_in_glibcs_allocator.get() {
+                // Otherwise the block is lost, as this thread may hold the lock that freeing it takes.
                 glibc::free(block.cast());
             }
         }

@@ -11,6 +11,7 @@ use farside_shelter::proc;
 
 use crate::c_library::symbols::look_up;
 use crate::state::mode::Mode;
+use crate::state::thread::Thread;
 
 unsafe extern "C" {
     pub(crate) fn __clone(start: Start, stack: *mut c_void, flags: c_int, argument: *mut c_void, ...) -> c_int;
@@ -23,13 +24,18 @@ const SET_BYTES: usize = 8;
 pub(crate) type Start = unsafe extern "C" fn(*mut c_void) -> c_int;
 
 /// The profiler may allocate on behalf of a signal handler, so no handler runs inside the allocator.
+/// A hook on glibc's `mmap` or `brk` still can, as UCX's does, so the thread notes where it is.
 #[inline]
 pub(crate) fn undisturbed<T>(call: impl FnOnce() -> T) -> T {
     if Mode::get() == Mode::Plain {
         return call();
     }
     let _section = Critical::begin();
-    call()
+    let is_in_allocator = &Thread::current().is_in_glibcs_allocator;
+    let was_in_allocator = is_in_allocator.replace(Mode::get() == Mode::Profiling);
+    let result = call();
+    is_in_allocator.set(was_in_allocator);
+    result
 }
 
 type Block = *mut c_void;

@@ -74,8 +74,8 @@ fn shard_bytes() -> usize {
     SHARD_BYTES.load(Relaxed)
 }
 
-/// Reserves about `total_bytes` of addresses for the shards. Call it once, before any thread starts.
-pub(crate) fn start(total_bytes: usize) -> Result<(), String> {
+/// Reserves about `total_bytes` of addresses for the shards. Call it once. It allocates nothing.
+pub(crate) fn start(total_bytes: usize) -> std::io::Result<()> {
     SHARD_BYTES.store((total_bytes / MAX_SHARDS).next_multiple_of(PAGE_BYTES), Relaxed);
     let bytes = PAGE_BYTES + MAX_SHARDS * shard_bytes();
     let reserve = || {
@@ -88,10 +88,7 @@ pub(crate) fn start(total_bytes: usize) -> Result<(), String> {
         system(libc::SYS_mprotect, &[page, PAGE_BYTES, READ_WRITE])?;
         system(libc::SYS_madvise, &[page, PAGE_BYTES, libc::MADV_WIPEONFORK as usize]).map(|_| page)
     };
-    let page = reserve().map_err(|error| {
-        let error = std::io::Error::from_raw_os_error(error);
-        format!("cannot reserve addresses: {error}; lift any limit on address space (`ulimit -v unlimited`)")
-    })?;
+    let page = reserve().map_err(std::io::Error::from_raw_os_error)?;
     BASE.store(page + PAGE_BYTES, Release);
     Ok(())
 }
@@ -106,7 +103,7 @@ pub(crate) fn forget_other_threads() {
     let _ = system(libc::SYS_madvise, &[BASE.load(Relaxed) - PAGE_BYTES, PAGE_BYTES, libc::MADV_DONTNEED as usize]);
 }
 
-/// True in a job and in its forked children.
+/// True in a job and in its forked children, and once the profiler has had to do without glibc's allocator.
 #[inline]
 pub(crate) fn is_started() -> bool {
     BASE.load(Acquire) != 0

@@ -21,6 +21,8 @@ pub(crate) struct Thread {
     pub(crate) tag: Cell<Tag>,
     is_inside: Cell<bool>,
     is_exiting: Cell<bool>,
+    /// It may hold a lock of glibc's allocator. That is noted only while profiling.
+    pub(crate) is_in_glibcs_allocator: Cell<bool>,
     /// It counts as inside only for [`locally`](Self::locally), which has set its cache aside.
     is_only_local: Cell<bool>,
     set_aside: Cell<Option<NonNull<ThreadCache>>>,
@@ -186,9 +188,10 @@ extern "C" fn call_locally(work: &mut Work) {
 }
 
 /// Tells the profiler something, if the program is being profiled and this is the program's doing.
+/// What glibc's allocator maps through a library's hook is not: its blocks are noted one by one.
 pub(crate) fn profile(note: impl FnOnce()) {
     let thread = Thread::current();
-    if Mode::get() == Mode::Profiling && !thread.is_inside() {
+    if Mode::get() == Mode::Profiling && !thread.is_inside() && !thread.is_in_glibcs_allocator.get() {
         thread.inside(note);
     }
 }
