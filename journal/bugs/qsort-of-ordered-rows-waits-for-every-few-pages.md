@@ -8,4 +8,6 @@
 - **Fix:** a batch is left to the faults if over three quarters of its rows lie near the one before. That case then takes 1,146 waits. Bounding a batch by its pages would still have waited a round trip for each.
 - **Test:** `qsort_sweeps_wide_rows_that_are_in_order`. Its program showed the bug without the fix.
 - **Cost:** one pass over each batch's numbers; not timed.
+- **Rows that are nearly in order** still took 19,000 waits for glibc's 2,000, in a second test from outside: 128 MiB of 64 bytes each, up to 1,000 places late. Neighbours leapt over 16 KiB, though a whole batch lay within 80 KiB.
+  So a batch is also left to the faults if it spans under a quarter of a page for each row. The same test has that case, which failed without this. It costs two more passes over 256 numbers.
 - **What is left:** falling input writes two to three times the bytes that glibc's sort does. Input that is in order but for a quarter of its rows still goes in small batches.

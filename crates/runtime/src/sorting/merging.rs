@@ -118,8 +118,13 @@ impl Sort {
         batch.len()
     }
 
-    /// Whether most of these rows lie near the one before. They are then only a few pages, and faults fetch whole lines ahead of them.
+    /// Whether most of these rows lie near the one before, or all lie near each other. They are then only a few pages, and faults
+    /// fetch whole lines ahead of them.
     fn is_sweep(&self, numbers: &[usize]) -> bool {
+        let span_rows = numbers.iter().max().zip(numbers.iter().min()).map_or(0, |(last, first)| last - first);
+        if span_rows * self.rows.width < numbers.len() * PAGE_BYTES / 4 {
+            return true;
+        }
         let leaps = numbers.windows(2).filter(|pair| pair[0].abs_diff(pair[1]) * self.rows.width > NEAR_BYTES);
         leaps.count() < numbers.len() / 4
     }

@@ -180,8 +180,10 @@ fn qsort_of_wide_rows_makes_glibcs_comparisons_without_a_fault_for_each() {
 #[test]
 fn qsort_sweeps_wide_rows_that_are_in_order() {
     let (program, pages) = (Program::compile("sorts/ordered.c", &[]), (128 << 20) / 4096);
-    let stats = counted(&program, &program.stock, "64MiB", &["40"]);
-    assert!(stats.faults + stats.fetch_rounds < pages / 3, "{stats:?}");
+    for width_and_delay in [["40", "0"], ["64", "1000"]] {
+        let stats = counted(&program, &program.stock, "64MiB", &width_and_delay);
+        assert!(stats.faults + stats.fetch_rounds < pages / 3, "{width_and_delay:?}: {stats:?}");
+    }
 }
 
 #[test]
