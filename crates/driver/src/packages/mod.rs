@@ -112,7 +112,9 @@ impl<'a> Packages<'a> {
     }
 
     /// Publishes the packages whose training has the same answers as with the stock ones, and returns their names.
+    /// If one is left out, the folder does not count as the tuning of these `inputs`, as its training may have failed by chance.
     pub fn publish(self, inputs: u64) -> Result<Vec<String>> {
+        let wanted_count = self.choices.len();
         let paths = [self.overlay.stock_path()?, self.overlay.draft_path()?];
         let choices = keep_if(self.choices, |choice| {
             let Some(training) = Training::of(choice) else { return Ok(()) };
@@ -129,7 +131,7 @@ impl<'a> Packages<'a> {
             Ok(())
         })?;
         self.overlay.redirect(choices.iter().map(Choice::redirection))?;
-        self.overlay.publish(inputs)?;
+        self.overlay.publish((choices.len() == wanted_count).then_some(inputs))?;
         Ok(choices.iter().map(|choice| choice.package.to_string()).collect())
     }
 }

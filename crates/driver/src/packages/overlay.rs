@@ -127,10 +127,12 @@ impl Overlay {
         has_hook && stamp.is_ok_and(|stamp| digest(&inputs, &tree).is_ok_and(|it| stamp == it.to_string()))
     }
 
-    /// No file that a running job may use is changed, and each step is one rename.
-    pub fn publish(&self, inputs: u64) -> Result<()> {
-        let draft_tree = self.draft.join(TUNED);
-        fs::write(draft_tree.join(STAMP), digest(&inputs, &draft_tree)?.to_string())?;
+    /// No file that a running job may use is changed, and each step is one rename. Without `inputs` the folder is never up to date.
+    pub fn publish(&self, inputs: Option<u64>) -> Result<()> {
+        if let Some(inputs) = inputs {
+            let draft_tree = self.draft.join(TUNED);
+            fs::write(draft_tree.join(STAMP), digest(&inputs, &draft_tree)?.to_string())?;
+        }
         let (link, trees, now) = (self.folder.join(TUNED), self.folder.join(TREES), SystemTime::now());
         let tree = Path::new(TREES).join(now.duration_since(SystemTime::UNIX_EPOCH)?.as_nanos().to_string());
         fs::create_dir_all(&trees)?;

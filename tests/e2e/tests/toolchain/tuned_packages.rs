@@ -33,6 +33,15 @@ const PRELUDE: &str = r#"
     )
 "#;
 
+/// It passes for scipy's published wheel, and the index lacks its source.
+const USE_A_SECOND_PACKAGE: &str = r#"
+    site=$(echo $PWD/environment/lib/*/site-packages); info=$site/scipy-1.17.1.dist-info; mkdir $site/scipy $info
+    echo 'int rate;' | clang-22 -xc - -shared -o $site/scipy/_sparsetools.so
+    printf 'Metadata-Version: 2.1\nName: scipy\nVersion: 1.17.1\n' > $info/METADATA
+    echo 'Tag: py3-none-manylinux1_x86_64' > $info/WHEEL
+    echo 'scipy/_sparsetools.so,,' > $info/RECORD
+    sed -i "1i import ctypes; ctypes.CDLL('$site/scipy/_sparsetools.so')" source/job.py"#;
+
 /// A folder with a virtual environment, in which version 1 is installed.
 struct User(tempfile::TempDir);
 
@@ -111,19 +120,29 @@ fn a_folder_stays_up_to_date_without_the_cache_of_builds() {
 #[test]
 fn a_folder_stays_up_to_date_beside_a_package_that_cannot_be_built() {
     let user = User::new();
-    // It passes for scipy's published wheel, and the index lacks its source.
-    let use_a_second_package = r#"
-        site=$(echo $PWD/environment/lib/*/site-packages); info=$site/scipy-1.17.1.dist-info; mkdir $site/scipy $info
-        echo 'int rate;' | clang-22 -xc - -shared -o $site/scipy/_sparsetools.so
-        printf 'Metadata-Version: 2.1\nName: scipy\nVersion: 1.17.1\n' > $info/METADATA
-        echo 'Tag: py3-none-manylinux1_x86_64' > $info/WHEEL
-        echo 'scipy/_sparsetools.so,,' > $info/RECORD
-        sed -i "1i import ctypes; ctypes.CDLL('$site/scipy/_sparsetools.so')" source/job.py"#;
-    user.shell(use_a_second_package).success();
+    user.shell(USE_A_SECOND_PACKAGE).success();
     for outcome in ["Tuned farside_test_lookup 1 into", "is up to date"] {
         let tuning = user.shell(TUNE).finish();
         assert!(tuning.stderr.contains("scipy 1.17.1 is left as it is"), "{}", tuning.stderr);
         assert!(tuning.success().contains(outcome), "{outcome}");
+    }
+}
+
+#[test]
+fn a_package_whose_training_has_failed_once_is_tried_again() {
+    let user = User::new();
+    // The failed build shows where one would be cached. The training ends at its first import, and can fail in the comparison.
+    let cache_a_build = format!(
+        r#"{USE_A_SECOND_PACKAGE}; {TUNE}; log=$(echo cache/farside/packages/*.log)
+        install -D $site/lookup/idle.so ${{log%.log}}/scipy/_sparsetools.so
+        echo 'import os; raise SystemExit("FAILS" in os.environ and "TUNED_NUMPY_ALL_SIZES" in os.environ)' > $site/numpy.py"#
+    );
+    user.shell(&cache_a_build).success();
+    let tuning = user.shell(&format!("FAILS=1 {TUNE}")).finish();
+    assert!(tuning.stderr.contains("scipy 1.17.1 is left as it is"), "{}", tuning.stderr);
+    for outcome in ["scipy 1.17.1 into", "is up to date"] {
+        let output = user.shell(TUNE).success();
+        assert!(output.contains(outcome), "{output}");
     }
 }
 
