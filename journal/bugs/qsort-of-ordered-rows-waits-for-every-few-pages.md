@@ -9,5 +9,6 @@
 - **Test:** `qsort_sweeps_wide_rows_that_are_in_order`. Its program showed the bug without the fix.
 - **Cost:** one pass over each batch's numbers; not timed.
 - **Rows that are nearly in order** still took 19,000 waits for glibc's 2,000, in a second test from outside: 128 MiB of 64 bytes each, up to 1,000 places late. Neighbours leapt over 16 KiB, though a whole batch lay within 80 KiB.
-  So a batch is also left to the faults if it spans under a quarter of a page for each row. The same test has that case, which failed without this. It costs two more passes over 256 numbers.
+  So a batch is also left to the faults if it spans under a quarter of a page for each row. The same test has that case, which failed without this. It now takes 2,800 waits, and costs two more passes over 256 numbers.
+  A wider bound would lose: for rows up to 3,000, 10,000 and 30,000 places late, glibc's sort waits 5,700, 65,000 and 470,000 times, and ours 9,600 and 16,000 for the first two.
 - **What is left:** falling input writes two to three times the bytes that glibc's sort does. Input that is in order but for a quarter of its rows still goes in small batches.
