@@ -108,9 +108,8 @@ fn a_job_that_uses_its_reservation_takes_nothing_more_from_another() {
     assert_eq!(greedy_units(200), greedy_units(1));
 }
 
-#[test]
-fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
-    let greedy_units = |seed, count, used_units, is_drained: bool| {
+fn check_a_drain_beside_a_used_reservation(seed: u64, count: usize, used_units: usize) {
+    let greedy_units = |is_drained: bool| {
         let mut cluster = Cluster::new(seed, &Vec::from_iter((0..count).map(|host| (host, 128))), 2, 1);
         cluster.hold(0, 58);
         assert!(cluster.take(1, &[1]) && cluster.take(0, &vec![1; used_units]));
@@ -124,10 +123,21 @@ fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
         assert!(cluster.has_room_for_any_loss(), "seed {seed}: {:?}", cluster.books());
         greedy_units
     };
+    assert_eq!(greedy_units(true), greedy_units(false), "the drain took room, with seed {seed}");
+}
+
+#[test]
+fn a_drain_beside_a_used_reservation_takes_nothing_from_another_job() {
     for (seed, count, used_units) in [(0, 4, 60), (1, 4, 76), (2, 5, 50), (3, 6, 120), (4, 4, 1), (5, 3, 40)] {
-        let units = |is_drained| greedy_units(seed, count, used_units, is_drained);
-        assert_eq!(units(true), units(false), "seed {seed}");
+        check_a_drain_beside_a_used_reservation(seed, count, used_units);
     }
+}
+
+/// An open bug: see tests/bugs/README.md.
+#[test]
+#[should_panic = "the drain took room"]
+fn a_drain_beside_a_nearly_used_reservation_takes_nothing_with_any_seed() {
+    (0..300).for_each(|seed| check_a_drain_beside_a_used_reservation(seed, 4, 76));
 }
 
 /// Five lenders have 70 units each beside the reservation, which is room for a heap of 140.
