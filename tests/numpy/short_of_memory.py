@@ -1,6 +1,7 @@
 # mypy: disable-error-code="import-not-found, import-untyped"
 """Runs each operation that a recipe changes with less and less memory left, and prints how each run ends.
 
+Arguments may name the operations to run.
 A line has the operation, the MiB that were left, and the digest of the answer, `MemoryError` or `crashed`.
 A limit on the address space stands for a full cluster: either makes `malloc` fail.
 """
@@ -8,6 +9,7 @@ A limit on the address space stands for a full cluster: either makes `malloc` fa
 import os
 import pickle
 import resource
+import sys
 import zlib
 from collections.abc import Callable
 from pathlib import Path
@@ -52,10 +54,10 @@ def digest(operation: Callable[[], object], mib_left: int) -> str:
     return str(zlib.crc32(pickle.dumps(answer)))
 
 
-for name, operation in OPERATIONS.items():
+for name in sys.argv[1:] or OPERATIONS:
     for mib_left in MIB_LEFT:
         if os.fork() == 0:
-            print(name, mib_left, digest(operation, mib_left), flush=True)
+            print(name, mib_left, digest(OPERATIONS[name], mib_left), flush=True)
             os._exit(0)
         if os.wait()[1] != 0:
             print(name, mib_left, "crashed", flush=True)
