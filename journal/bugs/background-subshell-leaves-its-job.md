@@ -21,6 +21,14 @@
 | Kill what is left when the first process ends | Launchers and daemons would lose their work without a word |
 | Leave every end to the agent | In a container, or under Slurm, that dies with the job, which would then keep its memory |
 
+## What was tried later: waiting for the listener too
+
+The commit is "Try ending a job only once its filter's listener has hung up". The marks still name whom to kill, but the agent reports the end only when the gatekeeper has seen that.
+`unmarked-orphan-outlives-its-job` then passed: the rerun waited for the orphan. So did 17 of the 18 tests in `background_steps.rs`.
+
+But `a_rerun_that_a_job_has_submitted_itself…` hung until it was given up, after four minutes. That rerun is behind the old job's filter, so each waits for the other. The listener does not say who is left.
+To skip the wait beside an inner job would mend that case. But the zombies of kernels before 6.11, which we could not test, would hold up plain jobs. It was taken back.
+
 ## In a container
 
 The child of a container's first process still says goodbye whatever it leaves, since the container mostly ends next. If it does not, later steps are local. They do stay in the job:

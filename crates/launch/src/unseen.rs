@@ -20,8 +20,6 @@ const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// Part of the [`SharedJobState`](crate::SharedJobState). All zeros is its first value.
 #[repr(C)]
 pub struct Unseen {
-    /// The filter's listener has hung up, so no process of the job is left.
-    pub is_gate_empty: std::sync::atomic::AtomicBool,
     state: AtomicU32,
     /// Counts the announcements.
     starts: AtomicU32,

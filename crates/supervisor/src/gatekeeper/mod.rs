@@ -80,7 +80,6 @@ pub fn keep() -> Result<()> {
     // The socket of a `farside run` that has been refused may be reset.
     let served =
         gatekeeper::serve(link, |thread| mark.renew_on(thread), || _ = job_state.unseen.announce(|| true), save);
-    job_state.unseen.is_gate_empty.store(true, std::sync::atomic::Ordering::SeqCst);
     let _ = restart.join();
     Ok(served?)
 }

@@ -283,14 +283,6 @@ impl Tree {
         // Those that call from now on are local.
         (self.door, self.callers, self.proxy) = (None, Vec::new(), None);
         self.joiners.clear();
-        // The search may have missed one.
-        let gatekeeper = std::os::unix::process::parent_id();
-        while self.job_state.has_spawned()
-            && !self.job_state.unseen.is_gate_empty.load(SeqCst)
-            && std::os::unix::process::parent_id() == gatekeeper
-        {
-            std::thread::sleep(DIVIDING_PERIOD);
-        }
         self.programs.keys().for_each(|&slot| self.watch.end(slot));
         let status = self.ender.finish().and_then(|status| status.try_into().ok()).or(self.job_state.exit_status());
         // One that has stepped down cannot tell its status itself.
