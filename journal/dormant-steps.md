@@ -109,7 +109,7 @@ No cut could be timed by itself, so the gains below are read from a profile or a
 | The runtime's stack is opened, and not its guard closed. The far addresses are tried by an `mmap` that always fails. glibc is not asked for an action that the kernel has just told | Three stops at the gate, 0.09 ms each |
 | The list of mappings is read only if the dynamic linker may have loaded a second C library. `status` is read once, and `statm` gives the sizes | 2 readings of `maps` and 3 of `status`, for 2 of `statm`; about 0.2 ms |
 | The filter jumps over the rules of other calls | At most 0.09 ms. Every call that has a rule gains, in any job |
-| Only the local heap's shards that were ever used have their locks tried. `is_locked` turned out to write | 11 page faults |
+| Only the local heap's shards that were ever used have their locks tried. `is_locked` turned out to write | About 9 page faults |
 | A fork leaves out the guard pages of our threads' stacks | 28 of 160 mappings |
 
 Those add up to more than was gained. They were taken under a profiler, which slows each call.

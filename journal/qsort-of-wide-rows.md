@@ -64,7 +64,7 @@ one that forks a child that finishes the sort, a timer whose handler reads the r
 
 - It is still tens of times slower than a local sort, for the reason that the roofline gives. The manual says so, and says what to sort instead.
   [`qsort-of-wide-rows-crawls`](../tests/bugs/qsort-of-wide-rows-crawls/run) is expected to fail: 64 MiB of 64-byte rows in a budget of 48 fetch 4.2 GB, and took 19 s against 0.5.
-- A second look for a small cure found none. In that run's profile no function of the job's or the lenders' has over 5%. Larger batches would save waits, but twelve threads already lose their pages at the present size, so they were not tried.
+- A second look for a small cure found none. Once the lenders have started, no function has over 5% of that run's profile. Larger batches would save waits, but twelve threads already lose their pages at the present size, so they were not tried.
 - Twelve threads in 48 MiB still take about 200,000 faults for 393,000 rows. Probably their pages leave before they are used.
 - A comparator that writes to its rows takes a fault for each page, as they are mapped for reading. Keys that lie outside the rows are not fetched.
 - The thread waits for each batch, and compares nothing meanwhile.
