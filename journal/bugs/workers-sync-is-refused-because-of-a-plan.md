@@ -8,7 +8,7 @@
 
 **How it shows.** These are the first 58 requests of the scenario `family`, seed 91723, without its faults. Four processes rewrite parts of 210 MiB, and sync. Untuned, all succeed, and reserve 900 MiB at most. Under random plan 183445 they take 994, and the last sync fails with `ENOMEM`. 2 of 2. So the scenario is right, though the failure is not the loss's doing, as its "promise 10" suggests.
 
-**Who meets it.** Pools of forked workers in a cluster that is nearly full. `tests/bugs/README.md` lists the excess, "without a test yet".
+**Who meets it.** Pools of forked workers in a cluster that is nearly full. `tests/bugs/worker-keeps-what-it-has-freed` shows a part of the excess.
 
 **Causes.** A line that went to the shared cache counted as changed, so the parent kept old bytes of what it had only read. And a shelf of old bytes goes back only with its last line, while one could hold a sixteenth of them.
 
