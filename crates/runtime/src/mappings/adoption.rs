@@ -172,6 +172,12 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
     if matches!(effect, Effect::None | Effect::Hint) && bytes > 0 && state.holes.overlaps(&(address..address + bytes)) {
         return Verdict::Return(Err(libc::ENOMEM));
     }
+    // A refusal must leave the old bytes alone, so the room is found before any is discarded.
+    let mut blank = opened_by(call).map(|pages| lines_inside(&pages)).filter(|lines| state.is_blank(lines, effect));
+    if let Some((lines, Err(why))) = blank.as_ref().map(|lines| (lines, state.adoption.reserve(lines))) {
+        job::report_refusal(lines.len(), &crate::state::backing::exhausted(why));
+        return Verdict::Return(Err(libc::ENOMEM));
+    }
     for lines in inherited {
         match effect {
             Effect::Hint if state.adopted.overlaps(&lines) => return Verdict::Return(Ok(0)),
@@ -188,11 +194,6 @@ pub(super) fn around(call: &Call, decide: impl FnOnce() -> Verdict) -> Verdict {
                 effect == Effect::Empties && (call.number != libc::SYS_mmap || call.int(2) == READ_WRITE);
             return Verdict::Return(if only_empties { state.empty_in_place(call) } else { Err(error) });
         }
-    }
-    let mut blank = opened_by(call).map(|pages| lines_inside(&pages)).filter(|lines| state.is_blank(lines, effect));
-    if let Some((lines, Err(why))) = blank.as_ref().map(|lines| (lines, state.adoption.reserve(lines))) {
-        job::report_refusal(lines.len(), &crate::state::backing::exhausted(why));
-        return Verdict::Return(Err(libc::ENOMEM));
     }
     if effect != Effect::Empties {
         blank.take().into_iter().for_each(|lines| state.take_blank(lines, true));

@@ -65,6 +65,12 @@ fn a_full_cluster_refuses_a_childs_break() {
 }
 
 #[test]
+fn a_mapping_that_a_full_cluster_refuses_a_child_leaves_the_old_bytes() {
+    let (cluster, program) = (Cluster::start(3, "128MiB"), Program::compile("workers/refused_renewal.c", &[]));
+    assert_eq!(cluster.run(&["--local-memory=96MiB"], program.stock).success(), "0 wrong\n");
+}
+
+#[test]
 fn no_signal_of_ours_lands_on_a_childs_small_or_alternate_stack() {
     let cluster = Cluster::start(3, "128MiB");
     let cases = [("small_fibers", "8192"), ("alternate_stack", "used"), ("alternate_stack", "small")];
