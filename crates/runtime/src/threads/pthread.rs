@@ -50,6 +50,16 @@ static HAS_MAIN_THREAD_LEFT: PerProcess<AtomicBool> = PerProcess::empty();
 /// A runtime is starting its threads, which last as long as the process.
 static IS_STARTING: AtomicBool = AtomicBool::new(false);
 
+/// The first process of this line of forks in which the program has started a thread, or 0.
+static FIRST_WITH_THREADS: AtomicU32 = AtomicU32::new(0);
+
+/// Whether an ancestor had threads of the program's. glibc would give their stacks to this process's next threads, but the program may
+/// still point into them, as the list of streams does after a fork beside `dprintf`. It can count on that until it starts a thread itself.
+fn has_inherited_stacks() -> bool {
+    let first = FIRST_WITH_THREADS.load(SeqCst);
+    first != 0 && first != std::process::id()
+}
+
 /// Runs a start, whose threads get [lasting stacks](with_lasting_stack). Each of glibc's own would cost every forked child a page fault.
 pub(crate) fn starting_lasting_threads<T>(start: impl FnOnce() -> T) -> T {
     IS_STARTING.store(true, SeqCst);
@@ -69,6 +79,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: that is its signature.
     let create = unsafe { next!(c"pthread_create" as Create) };
     if !Caller(routine as usize).is_runtime() {
+        let _ = FIRST_WITH_THREADS.fetch_update(SeqCst, SeqCst, |first| (first == 0).then(std::process::id));
         crate::job::expect_thread(allocators::is_the_programs());
         if dormancy::is_dormant() {
             watch_main_thread();
@@ -91,7 +102,7 @@ unsafe extern "C" fn pthread_create(
     // SAFETY: Rust's standard library gives each thread initialised attributes.
     let copy = match unsafe { with_room_for_locals(*attributes) } {
         // SAFETY: as above.
-        copy if must_stay || IS_STARTING.load(SeqCst) => unsafe { with_lasting_stack(copy) },
+        copy if must_stay || IS_STARTING.load(SeqCst) || has_inherited_stacks() => unsafe { with_lasting_stack(copy) },
         copy => Ok(copy),
     };
     let attributes = match &copy {

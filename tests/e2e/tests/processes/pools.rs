@@ -82,6 +82,13 @@ fn no_signal_of_ours_lands_on_a_childs_small_or_alternate_stack() {
 }
 
 #[test]
+fn no_thread_of_ours_runs_on_a_stack_that_a_child_has_inherited() {
+    let (cluster, program) =
+        (Cluster::start(3, "256MiB"), Program::compile("workers/inherited_stacks.c", &["-pthread"]));
+    assert_eq!(cluster.run(&["--local-memory=64MiB"], &program.stock).success(), program.stock_output(&[]));
+}
+
+#[test]
 fn a_small_childs_bare_mmap_needs_no_room_on_its_stack() {
     let (cluster, program) = (Cluster::start(3, "64MiB"), Program::compile("workers/full_fiber.c", &[]));
     for how in ["none", "alternate"] {
