@@ -36,7 +36,8 @@ It errs on the long side, with 8 ns for each buffered byte. So a tuned job that 
 - The first version read the counts of faults and rounds from the samples, which have only times. Every job then seemed to move in bulk, and five tests of real thrashers hung.
 - That showed that two older conditions had never held either. The correction for code that uses sectors looked at those counts, and at sections that a report lacks. A report now carries the two sums.
 - The second version divided by the average number of busy threads. A test from outside ended a pool of 100 threads that each slept for 96% of the time, as their waits added up to 82% of one.
-  It now divides by all the threads that used far memory since the last report.
+  It now divides by all the threads that used far memory since the last report,
+  as far as they [lived at one time](bugs/new-threads-hide-thrashing.md).
 
 ## What it gives up
 

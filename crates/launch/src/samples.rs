@@ -117,6 +117,8 @@ pub struct ThreadTime {
     pub inside_ns: u64,
     /// In page faults.
     pub fault_ns: u64,
+    /// When it was first and last found in either of those two, by [`Sample::now_ns`].
+    pub far_span_ns: Option<(u64, u64)>,
 }
 
 /// What the sampler has seen in a while.

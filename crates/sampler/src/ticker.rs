@@ -95,7 +95,7 @@ fn run() {
 
 /// Charges a tick to what each thread is doing, and returns that for each slot.
 fn charge_time(tick: Duration) -> Vec<Option<Cost>> {
-    let tick_ns = u64::try_from(tick.as_nanos()).unwrap_or(0);
+    let (tick_ns, now_ns) = (u64::try_from(tick.as_nanos()).unwrap_or(0), Sample::now_ns());
     let seen: Vec<_> = slots().iter().map(|slot| (slot, slot.activity(), slot.subject.load(Relaxed))).collect();
     let faulting: Vec<_> = seen.iter().filter(|seen| seen.1 == Some(Cost::FaultTime)).map(|seen| seen.2).collect();
     let Samples { threads, costs, .. } = &mut *waiting();
@@ -115,6 +115,7 @@ fn charge_time(tick: Duration) -> Vec<Option<Cost>> {
             Some(_) => &mut time.inside_ns,
         } += tick_ns;
         activity.inspect(|&activity| {
+            time.far_span_ns.get_or_insert((now_ns, now_ns)).1 = now_ns;
             slot.add(activity, tick_ns);
             costs[activity] += tick_ns;
         })

@@ -48,6 +48,15 @@ fn a_job_that_thrashes_for_too_long_ends_and_frees_its_memory() {
 }
 
 #[test]
+fn a_job_with_a_new_thread_for_each_batch_thrashes_unless_it_sleeps_between_them() {
+    let (cluster, program) = (Cluster::start(3, "512MiB"), Program::compile("batches.c", &["-pthread"]).stock);
+    let job =
+        |arguments| cluster.run(&["--local-memory=48MiB", "--max-thrashing=1s"], &program).args(arguments).finish();
+    job(["1", "200", "0", "600"]).failure(EXIT_THRASHED, &["--max-thrashing"]);
+    job(["8", "200", "800", "9"]).success();
+}
+
+#[test]
 fn sweeps_that_wait_for_a_narrow_link_are_not_ended_for_thrashing() {
     let (cluster, folder) = (Cluster::with_options(2, &["--capacity=384MiB", "--bandwidth=20MiB/s"], false), scratch());
     let program = Program::compile("sweeps.c", &[]);

@@ -383,11 +383,12 @@ impl Analyst {
         let Report { stats, samples, exit_status, .. } = report;
         let seconds = |ns| Duration::from_nanos(ns).as_secs_f64();
         let traffic = Traffic::of(report);
+        let used = self.threads.look(&samples.threads);
         let mut period = Period {
             wall_seconds: (stats.elapsed_seconds - self.elapsed_seconds).max(0.0),
-            program_seconds: seconds(self.threads.program_ns(&samples.threads)),
+            program_seconds: seconds(used.program_ns),
             costs: samples.costs,
-            far_threads: samples.threads.values().filter(|time| time.fault_ns + time.inside_ns > 0).count(),
+            far_threads: used.far_threads,
             traffic: traffic.since(std::mem::replace(&mut self.traffic, traffic)),
             ..Period::default()
         };

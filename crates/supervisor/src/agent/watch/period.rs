@@ -77,7 +77,7 @@ pub struct Period {
     pub program_seconds: f64,
     /// Waiting for far memory or running Farside's code, summed over threads.
     pub costs: Costs,
-    /// How many threads have had a part in those.
+    /// Of the threads that have had a part in those, the most that lived at one time.
     pub far_threads: usize,
     pub traffic: Traffic,
     pub lines: BTreeMap<String, Costs>,
@@ -115,7 +115,7 @@ impl Period {
         self.wall_seconds - lost_seconds.max(0.0) / self.threads()
     }
 
-    /// How many share its time: all that used far memory, as each may have slept between its waits, and any others that were busy.
+    /// How many share its time: all that used far memory side by side, as each may have slept between its waits, and any others that were busy.
     fn threads(&self) -> f64 {
         ((self.program_seconds + self.overhead_seconds()) / self.wall_seconds).max(self.far_threads.max(1) as f64)
     }
