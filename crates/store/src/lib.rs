@@ -214,6 +214,11 @@ impl Store {
         self.control.shared.config.unreachable_timeout
     }
 
+    /// See [`Config::awaits_second_host`].
+    pub fn awaits_second_host(&self) -> bool {
+        self.control.shared.config.awaits_second_host
+    }
+
     /// A new channel. It connects to a lender when it first needs to.
     pub fn channel(&self) -> Channel {
         Channel::new(Arc::clone(&self.control))

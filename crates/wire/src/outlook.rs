@@ -38,9 +38,16 @@ pub struct Departure {
     pub lender: Member,
     /// When the job first heard of that, by its own machine's clock.
     pub at: SystemTime,
+    /// Likewise when it first saw another lender listed at that address.
+    pub succeeded_at: Option<SystemTime>,
 }
 
 impl Departure {
+    /// One that the job has just heard of.
+    pub fn new(lender: Member) -> Self {
+        Self { lender, at: SystemTime::now(), succeeded_at: None }
+    }
+
     /// For how much longer its successor is expected.
     pub fn rest(&self) -> Duration {
         LONGEST_RESTART.saturating_sub(self.at.elapsed().unwrap_or_default())

@@ -339,6 +339,9 @@ impl Driver {
                     Order::Whole(whole) => {
                         for departure in &whole.departures {
                             self.coordinator.handle_departure(&departure.lender, departure.rest());
+                            if let Some(age) = departure.succeeded_at.and_then(|at| at.elapsed().ok()) {
+                                self.coordinator.handle_succession(departure.lender.id, age);
+                            }
                         }
                         self.coordinator.handle_whole(whole);
                     }

@@ -67,7 +67,7 @@ pub struct Refused {
     pub bytes: u64,
     /// How many lenders do not answer, and might have had room.
     pub silent_lenders: usize,
-    /// On how many hosts lenders answer, and are not draining.
+    /// On how many hosts lenders answer, and are not draining, unless only to fit a smaller capacity.
     pub answering_hosts: usize,
     /// Set if no lender was asked, because the job would have gone over this limit of its own.
     pub limit_bytes: Option<u64>,

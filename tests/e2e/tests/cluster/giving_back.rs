@@ -156,6 +156,21 @@ fn a_drain_that_stands_still_raises_the_alert() {
 }
 
 #[test]
+fn an_allocation_is_refused_while_one_of_two_lenders_has_more_than_it_is_to_lend() {
+    let cluster = Cluster::start(2, "256MiB");
+    let mut ledger = Ledger::filled(&cluster, &[]);
+    let _resize = cluster.farside(&["resize", &cluster.address(1).to_string(), "64MiB"]).start();
+    wait_until("it to shrink", || cluster.status().lenders[1].draining);
+    ledger.begin("allocate 32");
+    wait_until("an answer", || {
+        assert!(!ledger.process.stderr().contains("waits for a second host"));
+        ledger.process.stdout().contains("#3 ")
+    });
+    assert_eq!(ledger.answer(), "refused");
+    finish(ledger);
+}
+
+#[test]
 fn a_drain_whose_copies_move_slowly_raises_no_alert() {
     let mut cluster = Cluster::start(2, "256MiB");
     let ledger = Ledger::filled(&cluster, &[]);

@@ -75,6 +75,27 @@ fn a_job_without_a_reservation_that_begins_while_lenders_are_away_waits_for_thei
 }
 
 #[test]
+fn a_new_step_does_not_take_a_finished_restart_for_one_that_is_under_way() {
+    let mut cluster = Cluster::start(5, "128MiB");
+    let mut script = cluster.run(&["--local-memory=48MiB"], "sh");
+    script.args(["-c", "echo ready; read line; \"$0\"; exit $?"]).arg(Program::compile("cluster/ledger.c", &[]).far);
+    let mut job = Ledger::from(script.start());
+    job.process.wait_for_output("ready");
+    assert_eq!(cluster.stop(0), 0);
+    cluster.restart(0);
+    // A successor counts once the job has known it for five seconds.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    assert_eq!(cluster.stop(4), 0);
+    job.process.send_line("go");
+    job.begin("allocate 400");
+    wait_until("an answer", || {
+        assert!(!job.process.stderr().contains("several lenders are stopping"));
+        job.process.stdout().contains('#')
+    });
+    assert_eq!(job.answer(), "refused");
+}
+
+#[test]
 fn an_allocation_that_waits_in_a_suspended_job_awaits_no_repair() {
     let mut cluster = Cluster::start(4, "128MiB");
     let mut job = Ledger::start(&cluster, &[]);

@@ -204,7 +204,7 @@ impl Keeper {
                 {
                     return;
                 }
-                Err(refused) if is_outage(&refused) && began.elapsed() < self.store.unreachable_timeout() => {
+                Err(refused) if is_outage(&refused) && self.may_await_lenders(&refused, began) => {
                     std::thread::sleep(RETRY_PAUSE);
                 }
                 Err(refused) if refused_since.get_or_insert_with(Instant::now).elapsed() >= self.patience(&refused) => {
@@ -223,6 +223,12 @@ impl Keeper {
                 }
             }
         }
+    }
+
+    /// With one host left, a write waits for a second as it would without a child, however full that host is.
+    fn may_await_lenders(&self, refused: &Refused, began: Instant) -> bool {
+        (refused.answering_hosts == 1 && self.store.awaits_second_host())
+            || began.elapsed() < self.store.unreachable_timeout()
     }
 
     /// Lists the lines after `id`, if those before it have been kept.

@@ -534,7 +534,7 @@ impl Coordinator {
         let is_cut_off = self.peers.is_cut_off();
         let silent_lenders =
             self.peers.iter().filter(|(_, it)| it.may_return() || (is_cut_off && it.is_silent())).count();
-        let answering_hosts = self.peers.hosts(Lender::takes_copies).collect::<BTreeSet<_>>().len();
+        let answering_hosts = self.peers.hosts(Lender::is_in_service).collect::<BTreeSet<_>>().len();
         Refused { bytes, silent_lenders, answering_hosts, limit_bytes: None, silent_jobs: SilentJobs::default() }
     }
 

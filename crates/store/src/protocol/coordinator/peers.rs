@@ -240,6 +240,12 @@ impl Lender {
         self.is_up() && self.member.draining && self.member.capacity_bytes == 0
     }
 
+    /// Whether it takes copies, or would if it had room: it is draining only until it fits a smaller capacity.
+    pub fn is_in_service(&self) -> bool {
+        let stays = self.member.capacity_bytes > 0 && self.room.shrinks_to_bytes.is_some_and(|bytes| bytes > 0);
+        self.takes_copies() || (self.is_up() && stays)
+    }
+
     /// Whether it is draining only until it fits a smaller capacity, and the job still counts on its promises.
     pub fn shrinks(&self) -> bool {
         self.is_up() && !self.is_given_up && self.room.shrinks_to_bytes.is_some_and(|bytes| bytes > 0)

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use farside_wire::control::Command;
-use farside_wire::{LONGEST_RESTART, LenderId, Member};
+use farside_wire::{LONGEST_RESTART, LenderId, Member, are_two_hosts};
 
 use super::Coordinator;
 use super::peers::{Lender, Peers};
@@ -27,6 +27,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(5);
 pub(super) struct Restarts {
     /// The lenders that have left by the agent's word, each with its address and the time until which it is expected back.
     departures: BTreeMap<LenderId, (SocketAddr, Duration)>,
+    /// Those of them whose successors the agent has known for the [`SETTLING_TIME`], although this process may not have.
+    succeeded: BTreeSet<LenderId>,
     ask_at: Duration,
     /// An allocation has waited for the whole of an explicit timeout, so further ones do not wait for the same restart.
     /// Python answers a refusal with thousands more.
@@ -61,8 +63,11 @@ impl Restarts {
     fn expected_lenders(&self, peers: &Peers) -> BTreeSet<LenderId> {
         let are_returning = self.are_lenders_returning(peers);
         let leaving = answering(peers).filter(|it| it.room.is_stopping && (are_returning || !it.room.is_overdue));
-        let has_settled = |new: &Lender| !new.is_stranger && peers.now >= new.known_since + SETTLING_TIME;
-        let absent = self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(has_settled));
+        let has_settled = |old, new: &Lender| {
+            !new.is_stranger && (peers.now >= new.known_since + SETTLING_TIME || self.succeeded.contains(&old))
+        };
+        let absent =
+            self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(|new| has_settled(old.0, new)));
         BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|(id, _)| id)))
     }
 }
@@ -93,13 +98,24 @@ impl Coordinator {
         departures.retain(|_, (_, until)| now < *until);
     }
 
+    /// Takes its word that the successor of such a lender has been listed for so long.
+    pub fn handle_succession(&mut self, lender: LenderId, age: Duration) {
+        let Restarts { departures, succeeded, .. } = &mut self.restarts;
+        if age >= SETTLING_TIME {
+            succeeded.insert(lender);
+        }
+        succeeded.retain(|lender| departures.contains_key(lender));
+    }
+
     /// Whether fewer than two hosts serve a job that has had far memory, or may have. It then waits for any that may come.
     pub(super) fn awaits_any_host(&self) -> bool {
         self.peers.awaits_second_host && self.has_lost_its_hosts()
     }
 
     fn has_lost_its_hosts(&self) -> bool {
-        self.peers.is_cut_off() && (self.is_child || self.view.read().peak_reserved_bytes > 0)
+        // A lender that shrinks is there, and is full. It may be waiting for this very job to free memory.
+        !are_two_hosts(self.peers.hosts(Lender::is_in_service))
+            && (self.is_child || self.view.read().peak_reserved_bytes > 0)
     }
 
     /// Whether an allocation that `began` then may go on waiting for lenders. Only an explicit timeout ends its wait.

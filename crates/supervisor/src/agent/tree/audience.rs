@@ -63,16 +63,25 @@ impl State {
         Whole { departures, ..self.outlook.whole.clone() }
     }
 
+    /// A new program has known every lender only since its own start, and would take each restart for one that is under way.
+    fn note_successors(&mut self) {
+        for Departure { lender: old, succeeded_at, .. } in &mut self.departures {
+            if self.members.iter().any(|new| new.address == old.address && new.id != old.id) {
+                succeeded_at.get_or_insert_with(SystemTime::now);
+            }
+        }
+    }
+
     fn note_departures(&mut self, has_stopped: impl Fn(LenderId) -> bool) {
         let is_new = |it: &&Member| has_stopped(it.id) && self.departures.iter().all(|old| old.lender.id != it.id);
-        let departure = |lender: &Member| Departure { lender: lender.clone(), at: SystemTime::now() };
-        let new = Vec::from_iter(self.known_lenders().filter(is_new).map(departure));
+        let new = Vec::from_iter(self.known_lenders().filter(is_new).cloned().map(Departure::new));
         if new.is_empty() {
             return;
         }
         let known = BTreeSet::from_iter(self.known_lenders().map(|it| it.id));
         self.departures.retain(|old| known.contains(&old.lender.id) || !old.rest().is_zero());
         self.departures.extend(new);
+        self.note_successors();
         self.note_members();
         for listener in self.listeners.values() {
             let _ = listener.send(Event::Whole(self.whole()));
@@ -103,6 +112,7 @@ impl Audience {
         state.listeners.values().for_each(|listener| _ = listener.send(Event::Members(members.clone())));
         state.unlisted.extend(std::mem::replace(&mut state.members, members));
         state.unlisted.retain(|old| state.members.iter().all(|new| new.address != old.address));
+        state.note_successors();
         state.note_members();
     }
 
@@ -131,7 +141,7 @@ impl Audience {
     /// The same for lenders that left just before the job began. Call it before any program runs.
     pub fn note_earlier_departures(&self, lenders: Vec<Member>) {
         let mut state = self.state();
-        state.departures = lenders.into_iter().map(|lender| Departure { lender, at: SystemTime::now() }).collect();
+        state.departures = lenders.into_iter().map(Departure::new).collect();
         state.note_members();
     }
 
@@ -150,6 +160,13 @@ impl Audience {
 
     pub fn listed(&self) -> Vec<Member> {
         self.state().members.clone()
+    }
+
+    /// The `members`, less any that does not answer the foremost program while another of them on its host does.
+    pub fn without_silent_neighbours(&self, members: &[Member]) -> Vec<Member> {
+        let answering = BTreeSet::from_iter(self.state().outlook.lenders.iter().map(|lender| lender.id));
+        let hosts = BTreeSet::from_iter(members.iter().filter(|it| answering.contains(&it.id)).map(|it| &it.host));
+        members.iter().filter(|it| answering.contains(&it.id) || !hosts.contains(&it.host)).cloned().collect()
     }
 
     /// Every lender that a program may be using.
@@ -239,6 +256,17 @@ mod tests {
 
     fn departed(audience: &Audience) -> Vec<LenderId> {
         audience.whole().departures.iter().map(|departure| departure.lender.id).collect()
+    }
+
+    #[test]
+    fn a_silent_lender_makes_way_only_for_one_on_its_host_that_answers() {
+        let member = |(id, host): (u16, &str)| Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), host, 1);
+        let [crashed, successor, alone] = [(1, "a"), (2, "a"), (3, "b")].map(member);
+        let audience = Audience(Arc::default());
+        audience.set_outlook(0, Outlook { lenders: vec![successor.clone()], ..Outlook::default() });
+        let all = [crashed.clone(), successor.clone(), alone.clone()];
+        assert_eq!(audience.without_silent_neighbours(&all), [successor, alone]);
+        assert_eq!(audience.without_silent_neighbours(&all[..1]), [crashed]);
     }
 
     #[test]
