@@ -6,4 +6,4 @@
 - **How it shows:** beside 15 copies of itself, one run of 48 wrote a line during a scan that only read. A copy of the test with further syncs had such a line in 3 runs of 149, always before the scan began.
 - **Likely cause,** by reading: a writing sweep lists the lines ahead of it. A handler that gets no core maps one of them writable after the sweep, and its sync, have ended; or fetches one that has been evicted since.
 - **Not explained:** two more of those 149 failed earlier, at the second sync of a job that fits. A third failed as in the pool. Whether older commits do so too was not tried.
-- **Done:** the test is unchanged, and now has the pool to itself.
+- **Done:** the test is unchanged, and now has the pool to itself. `tests/bugs/late-handler-dirties-a-passed-line` runs it beside copies of itself.
