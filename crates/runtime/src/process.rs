@@ -130,6 +130,7 @@ fn is_unconfined(job_state: &SharedJobState, status: &str) -> bool {
 
 /// Prepares a step for a heap that it may never need. Until then it is [dormant](dormancy).
 fn begin_step(welcome: Welcome, status: &str) -> Result<(), Box<dyn Error>> {
+    crate::c_library::arenas::limit_under_a_ceiling();
     let job_state = welcome.job_state;
     farside_gate::prepare_without_threads(job_state.gatekeeper.load(SeqCst))?;
     let start = limits::Start::begin();

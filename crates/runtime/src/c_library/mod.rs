@@ -1,5 +1,6 @@
 //! Living beside the C library and the dynamic linker: finding their functions, and taking their place.
 
+pub(crate) mod arenas;
 pub(crate) mod bindings;
 pub(crate) mod caller;
 pub(crate) mod destructors;

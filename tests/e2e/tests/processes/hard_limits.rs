@@ -81,6 +81,13 @@ fn a_tuned_job_keeps_most_of_its_threads_under_a_hard_limit() {
 }
 
 #[test]
+fn a_step_that_starts_its_threads_first_has_far_memory_under_a_hard_limit() {
+    let program = Program::compile("process/threads_first.c", &["-fno-builtin"]).stock;
+    let (cluster, limit) = (Cluster::start(3, "512MiB"), "ulimit -Ss 8192; ulimit -v 8000000");
+    assert_eq!(job(&cluster, limit, "bash").args(["-c", r#""$0"; true"#]).arg(program).success(), "far\n");
+}
+
+#[test]
 fn a_mapped_file_and_threads_get_the_addresses_that_the_far_heap_has_never_used() {
     let script = "import mmap, os, tempfile, threading
 heap = bytearray(b'7') * (160 << 20)
