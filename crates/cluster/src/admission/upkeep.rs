@@ -1,7 +1,8 @@
 //! Keeping a running job's reservation whole, while lenders come and go.
 //!
-//! What is missing follows from the lenders' reports alone, and holds are only ever raised. So anybody may [restore](restore) them,
+//! What is missing follows from the lenders' reports alone, and [restoring](restore) it only raises holds. So anybody may do that,
 //! also several at once: the job's agent, a job that is about to take room, and a lender that joins, leaves or changes its size while the agent is silent.
+//! Only the agent lowers any, when it [divides anew](divide_anew) a reservation whose shares have grown, and only once the new shares are held.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use crate::directory::{Directory, JobRecord, Jobs};
 use farside_lender::Report;
-use farside_wire::{LenderId, Member, Secret, most_heap_bytes};
+use farside_wire::{LenderId, Member, SLAB_UNIT_BYTES, Secret, most_heap_bytes};
 
 use super::shares::{self, Share};
 use super::{Holds, booked_bytes, room_bytes};
@@ -22,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Between two looks at a list of members that is out of date.
 const OLD_LIST_PAUSE: Duration = Duration::from_millis(500);
+/// The least time for which members and holds stay as they are before each step of a new division. Others' reports are out of date by then.
+const CALM_TIME: Duration = Duration::from_secs(2);
 
 /// Starts the agent's thread. `members` gives the listed lenders, or `None` once the reservation is given up.
 /// `held` is what they are known to hold.
@@ -33,6 +36,9 @@ pub fn keep(
     members: impl Fn() -> Option<Vec<Member>> + Send + 'static,
 ) {
     let (mut before, mut pause, mut tried_at) = (Vec::new(), None::<Duration>, Instant::now());
+    let first_largest_bytes = held.values().copied().max().unwrap_or(0);
+    let have_grown = move |held: &BTreeMap<LenderId, u64>| held.values().any(|&bytes| bytes > first_largest_bytes);
+    let mut changed_at = Instant::now();
     thread::spawn(move || {
         loop {
             thread::sleep(POLL_INTERVAL);
@@ -45,28 +51,82 @@ pub fn keep(
                 let sizes = BTreeMap::from_iter(before.iter().map(|it: &Member| (it.id, it.capacity_bytes)));
                 let has_shrunk =
                     |it: &Member| sizes.get(&it.id).is_some_and(|&old| (1..old).contains(&it.capacity_bytes));
-                pause = (listed.iter().any(has_shrunk) || !shares::cover(job.reserved_bytes, holds))
-                    .then_some(Duration::ZERO);
-                before = listed;
+                pause =
+                    (listed.iter().any(has_shrunk) || have_grown(&held) || !shares::cover(job.reserved_bytes, holds))
+                        .then_some(Duration::ZERO);
+                (before, changed_at) = (listed, Instant::now());
             }
             let Some(time) = pause.filter(|&time| tried_at.elapsed() >= time) else { continue };
             // One that has left in good order stays in the agent's list for a while.
-            let members = directory.members().ok();
-            let present = members.as_ref().unwrap_or(&before);
+            let registered = directory.members().ok();
+            let present = registered.as_ref().unwrap_or(&before);
             let reports = cluster::query_all(present.iter(), &secret);
-            // A restored etcd lists lenders that have long been replaced, and lacks others. No share is lost, and no hold is ever lowered.
-            if members.is_some() && (cluster::is_any_replaced(&reports) || directory.is_settling().unwrap_or(false)) {
+            // A restored etcd lists lenders that have long been replaced, and lacks others. No share is lost, and none is to grow.
+            if registered.is_some() && (cluster::is_any_replaced(&reports) || directory.is_settling().unwrap_or(false))
+            {
                 (pause, tried_at) = (Some(OLD_LIST_PAUSE), Instant::now());
                 continue;
             }
             let lenders = Vec::from_iter(present.iter().zip(reports.iter().map(|it| it.as_ref().ok())));
             let shares = shares_of(&job, &lenders);
             let is_whole = shares::cover(job.reserved_bytes, shares.iter().map(|it| (it.host, it.held_bytes)));
-            held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
-            restore(&job, &lenders, &secret);
-            (pause, tried_at) = ((!is_whole).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE)), Instant::now());
+            let now_held = present.iter().map(|it| it.id).zip(shares.iter().map(|it| it.held_bytes)).collect();
+            let has_changed = std::mem::replace(&mut held, now_held) != held;
+            if restore(&job, &lenders, &secret) || has_changed {
+                changed_at = Instant::now();
+            }
+            pause = (!is_whole || have_grown(&held)).then(|| (2 * time + POLL_INTERVAL).min(LONGEST_PAUSE));
+            if have_grown(&held) && has_changed {
+                pause = pause.min(Some(CALM_TIME));
+            }
+            let is_calm = registered.is_some() && changed_at.elapsed() >= CALM_TIME;
+            if have_grown(&held) && is_calm && members().is_some() && divide_anew(&job, &lenders, &directory, &secret) {
+                (pause, changed_at) = (Some(Duration::ZERO), Instant::now());
+            }
+            tried_at = Instant::now();
         }
     });
+}
+
+/// Takes one step towards the shares that the job would be given now, if those are smaller. Says whether any lender was asked.
+///
+/// One call raises holds. A later one, whose reports show all the new shares held, lowers the others. So the reservation is never short.
+fn divide_anew(
+    job: &JobRecord,
+    lenders: &[(&Member, Option<&Report>)],
+    directory: &Directory,
+    secret: &Secret,
+) -> bool {
+    let lenders = Vec::from_iter(lenders.iter().copied().filter(|(member, _)| member.capacity_bytes > 0));
+    let reports = Vec::from_iter(lenders.iter().filter_map(|it| it.1));
+    let shares = shares_of(job, &lenders);
+    let is_any_unsteady = reports.len() < lenders.len()
+        || lenders.iter().any(|(member, _)| member.draining)
+        || shares.iter().any(|share| share.is_cut);
+    if is_any_unsteady || jobs::abandoned(reports.iter().copied()).contains(&job.id) {
+        return false;
+    }
+    let rooms = Vec::from_iter(lenders.iter().zip(&shares).map(|(&(member, _), share)| (member, share.most_bytes)));
+    let Some(wanted) = shares::divide(job.reserved_bytes, &rooms) else { return false };
+    let held = || shares.iter().map(|share| share.held_bytes);
+    let is_smaller = wanted.iter().sum::<u64>() < held().sum()
+        && wanted.iter().map(|bytes| bytes + SLAB_UNIT_BYTES).max() < held().max();
+    // Others would raise shares that do not cover it.
+    if !is_smaller || !shares::cover(job.reserved_bytes, shares.iter().map(|it| it.host).zip(wanted.iter().copied())) {
+        return false;
+    }
+    let larger = raised(&lenders, &shares, &wanted);
+    if larger.0.is_empty() {
+        let smaller = lenders.iter().zip(held()).zip(wanted).filter(|&((_, held_bytes), bytes)| bytes < held_bytes);
+        Holds(smaller.map(|((&(member, _), _), bytes)| (member.clone(), bytes)).collect()).ask(job.id, secret);
+        return true;
+    }
+    // As for any job that is about to take room, what is due to the others comes first.
+    let Ok(all_jobs) = directory.jobs().map(jobs::all) else { return false };
+    if !existing(&all_jobs, &reports).into_iter().any(|other| restore(other, &lenders, secret)) {
+        larger.ask(job.id, secret);
+    }
+    true
 }
 
 /// A lender's part, for the jobs that have no lease, or whose agents have only just been stopped.

@@ -25,6 +25,26 @@ fn a_reservation_outlasts_a_rolling_restart() {
 }
 
 #[test]
+fn shares_that_have_grown_while_half_the_lenders_were_away_shrink_when_those_return() {
+    let mut cluster = Cluster::start(6, "256MiB");
+    let mut ledger = Ledger::start(&cluster, &["--reserve=214MiB"]);
+    ledger.run(&["check"]);
+    let before = held(&cluster);
+    for lender in 0..3 {
+        assert_eq!(cluster.stop(lender), 0);
+    }
+    wait_until("the others' shares to grow", || held(&cluster).iter().all(|&bytes| bytes > before[0]));
+    for lender in 0..3 {
+        cluster.restart(lender);
+    }
+    wait_until("the first shares to return", || held(&cluster) == before);
+    cluster.run(&["--local-memory=48MiB", "--reserve=214MiB", "--reserve-timeout=30s"], "true").success();
+    let mut rival = Ledger::start(&cluster, &[]);
+    hoard(&mut rival);
+    ledger.run(&["allocate 192", "write", "check"]);
+}
+
+#[test]
 fn a_suspended_jobs_reservation_outlasts_a_rolling_restart_and_the_next_job_waits() {
     let mut cluster = Cluster::start(3, "192MiB");
     let mut ledger = Ledger::start(&cluster, &["--reserve=112MiB"]);
