@@ -51,3 +51,13 @@
   **41 of the 672 loops differed before, and one does now:** `out[i] += (-a[i] / b[at[i]]) / (c[i] / -3)`, at `-O3 -march=native`. It did before too, and was not looked into. These runs were local.
 - **Test:** three more loops in `a_lone_nan_in_a_negated_product…`. Two were seen to differ without the fix, one each way.
 - **Cost:** that comparison and selection, in a rewritten loop that has such a negation. A module with one is compiled once more during tuning. Neither was timed.
+
+**That fix made a new wrong sign,** which a test from outside found: `exp(-fabs(a) / (2 * b))` lost its NaN's sign in every row. A negated `fabs` is one `or`, and the search knew only `xor`, so the negation passed for absorbed.
+An `or` now counts too. The test has two more loops, which differed without that.
+
+## What is left
+
+The same test from outside found two loops that differ in all rows with a NaN, both before and after the fix. `tuned-negation-meets-a-constant` has them. No cure was tried.
+
+- In a product of `long double`s, as x87 code is not read.
+- In an inner loop of three rounds, which the stock build unrolls whole. The cause was not traced.

@@ -25,6 +25,8 @@ LOOP(two_factors, out[i] -= a[at[i]] * b[i])
 LOOP(constant_takes_negation, out[i] = -3 / b[i] * -a[i])
 LOOP(constant_beside_gather, out[i] = -3 / b[i] * -a[at[i]])
 LOOP(constant_in_divisor, out[at[i]] = -a[i] / (0.7 * b[i]))
+LOOP(negated_magnitude, out[i] = 3 / b[i] * -fabs(a[at[i]]))
+LOOP(magnitude_as_dividend, out[i] = -fabs(a[at[i]]) / (2 * b[i]))
 
 int main(int argc, char **argv) {
     rows = atol(argv[1]);
@@ -33,7 +35,7 @@ int main(int argc, char **argv) {
     for (size_t i = 0; i < rows; i++) a[i] = i % 8 ? 1.5 : NAN, b[i] = i % 5 + 1, at[i] = i / 64 * 64 + i * 37 % 64;
     void (*const loops[])(const double *, const double *, const unsigned *, double, double *) = {
         gathered, columns, four_factors, quotient, scattered, two_products, square, negated_term, both_negated, minus_one,
-        two_factors, constant_takes_negation, constant_beside_gather, constant_in_divisor,
+        two_factors, constant_takes_negation, constant_beside_gather, constant_in_divisor, negated_magnitude, magnitude_as_dividend,
     };
     for (size_t loop = 0; loop < sizeof loops / sizeof *loops; loop++) {
         for (size_t i = 0; i < rows; i++) out[i] = 100;

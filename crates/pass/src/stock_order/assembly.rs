@@ -232,9 +232,10 @@ impl<'a> Instruction<'a> {
         ["muls", "mulp", "divs", "divp"].iter().any(|start| self.name.starts_with(start))
     }
 
-    /// Whether it may flip a sign. An `xor` of a register with itself only clears that.
+    /// Whether it may flip a sign, or set it, as the `or` of a negated `fabs` does. An `xor` of a register with itself only clears that.
     fn negates(&self) -> bool {
-        self.name.contains("xor") && self.operands.first() != self.operands.get(1)
+        let is_bitwise = ["xor", "orp", "por"].iter().any(|part| self.name.contains(part));
+        is_bitwise && self.operands.first() != self.operands.get(1)
     }
 
     fn writes(&self, place: Place) -> bool {
