@@ -74,6 +74,11 @@ pub(crate) struct Buffer {
 }
 
 impl Buffer {
+    /// What it counts for against the [`Limits`], which is up to twice its length.
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Its first `length` bytes. They move if they are only a small part, so that what waits to be sent holds little memory.
     pub fn shrink(mut self, length: usize) -> Self {
         self.length = length.min(self.length);

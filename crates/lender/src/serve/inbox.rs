@@ -42,11 +42,16 @@ impl Inbox {
 
     /// Whether it has made room for a frame that is larger than a batch.
     pub fn is_large(&self) -> bool {
-        self.held_bytes() > BATCH_BYTES
+        self.room_bytes() > BATCH_BYTES
     }
 
-    pub fn held_bytes(&self) -> usize {
+    fn room_bytes(&self) -> usize {
         self.buffer.as_ref().map_or(0, |buffer| buffer.len())
+    }
+
+    /// See [`Buffer::memory_bytes`].
+    pub fn held_bytes(&self) -> usize {
+        self.buffer.as_ref().map_or(0, Buffer::memory_bytes)
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -60,12 +65,12 @@ impl Inbox {
 
     /// Whether its buffer can take the whole of a front frame of this size.
     pub fn has_room_for(&self, frame_bytes: usize) -> bool {
-        self.start + frame_bytes <= self.held_bytes()
+        self.start + frame_bytes <= self.room_bytes()
     }
 
     /// Keeps only as much of its buffer as it has filled.
     pub fn shrink(&mut self, buffers: &Rc<Buffers>) {
-        if self.end - self.start < self.held_bytes() {
+        if self.end - self.start < self.room_bytes() {
             self.buffer = Some(buffers.copy(self.bytes()));
             (self.start, self.end) = (0, self.end - self.start);
         }

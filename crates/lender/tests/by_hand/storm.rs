@@ -43,6 +43,20 @@ fn no_write_is_dropped_in_a_storm_although_one_is_quiet_throughout() {
     assert_eq!(lender.counters().rejected_connections, 0);
 }
 
+/// Each takes the buffer of a whole line.
+#[test]
+fn no_write_is_dropped_in_a_storm_of_writes_of_just_over_half_a_line() {
+    let lender = slow_lender();
+    let data = vec![1; SLAB_BYTES as usize / 2 + 4096];
+    let mut writers = Vec::from_iter((0..WRITERS).map(|_| writer(&lender)));
+    std::thread::scope(|scope| {
+        for writer in &mut writers {
+            scope.spawn(|| assert_eq!(writer.write(0, &data), Status::Done));
+        }
+    });
+    assert_eq!(lender.counters().rejected_connections, 0);
+}
+
 #[test]
 fn writers_that_have_stopped_halfway_make_way_for_one_that_has_not() {
     let (lender, write) = (start(Config { buffer_bytes: LEAST_BUFFER_BYTES, ..config() }), write_of_a_line());
