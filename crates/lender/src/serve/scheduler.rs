@@ -118,7 +118,8 @@ impl<T: Copy + Ord> Scheduler<T> {
             self.ceded_turns -= 1;
             rounds.round
         } else {
-            let last_round = rounds.last_round.entry(queue).or_default();
+            // Not by `queue`, or a demand read would wait for all its job's prefetches that count as demand.
+            let last_round = rounds.last_round.entry(own).or_default();
             *last_round = rounds.round.max(*last_round + if is_heavy { HEAVY_ROUNDS } else { 1 });
             *last_round
         };
@@ -268,6 +269,21 @@ mod tests {
         scheduler.push(prefetch, 1);
         scheduler.push(demand, 0);
         assert_eq!([(); 2].map(|()| scheduler.pop(|_| true)), [Some((0, demand)), Some((1, prefetch))]);
+    }
+
+    #[test]
+    fn a_demand_read_does_not_wait_for_its_jobs_prefetches_that_count_as_demand() {
+        let mut scheduler = Scheduler::new();
+        for _ in 0..MAX_PASSED_OVER {
+            scheduler.push(Queue::Data(JobId(1), Class::Demand), 0);
+            scheduler.pop(|_| true);
+        }
+        for connection in 1..=16 {
+            scheduler.push(Queue::Data(JobId(2), Class::Prefetch), connection);
+        }
+        scheduler.push(Queue::Data(JobId(2), Class::Demand), 17);
+        let order = Vec::from_iter(std::iter::from_fn(|| scheduler.pop(|_| true)).map(|(connection, _)| connection));
+        assert!(order[..3].contains(&17), "{order:?}");
     }
 
     #[test]
