@@ -3,8 +3,9 @@
 //! A lender is *hot* if it says that it is saturated, and serves far more than the other lenders do, counting every job. One that
 //! keeps up is left alone however much it serves, since each further copy costs a round of gathers another request. Each job then
 //! spreads its own busiest slabs, if on it; reads already go to the least busy copy. An extra copy costs a pull, memory,
-//! and a send for every write. So a slab gets one only after it was read for its whole size without being written, and
-//! loses it when it is written, when it has cooled, or when any job needs the memory.
+//! and a send for every write. The pull also takes the link that it is to relieve. So a slab gets one only if its lender is still
+//! hot after the slab was read for its whole size there, without being written. It loses that copy when it is written, when it has
+//! cooled, or when any job needs the memory.
 //!
 //! A lender that is far busier even than the others in use is a *hot spot*: many jobs are waiting for it. Its slabs get
 //! at once the copies that would even that out, and move off it, since every copy of a slab gets some of its reads.
@@ -40,7 +41,10 @@ const SHORT_OF_ROOM_DIVISOR: u64 = 8;
 /// A slab's reads since it was last written.
 #[derive(Default)]
 struct Reads {
+    /// Since a comparison last found none of its lenders hot.
     bytes: u64,
+    /// That came to its whole size at the last comparison. Reads count when they are asked for, so one comparison proves little.
+    has_earned_copies: bool,
     period_bytes: u64,
     /// Since the slabs were last compared.
     new_bytes: u64,
@@ -102,7 +106,8 @@ impl Heat {
         let beat = Some(peers.last_beat()).filter(|&at| at + BALANCING_PERIOD <= peers.now);
         let as_of = self.compared_as_of.max(self.asked_at).max(beat.unwrap_or_default());
         let has_answers = std::mem::replace(&mut self.compared_as_of, as_of) < as_of;
-        let hot = if has_answers { self.hot_lenders(peers) } else { BTreeMap::new() };
+        let hot = if has_answers { self.hot_lenders(peers) } else { None };
+        let (has_compared, hot) = (hot.is_some(), hot.unwrap_or_default());
         let dominant = self.note_dominant();
         let (mut changed, mut eligible, mut busiest_bytes) = (Vec::new(), Vec::new(), 0);
         self.reads.retain(|&id, reads| {
@@ -121,9 +126,15 @@ impl Heat {
             let copy_bytes = reads.recent_bytes / slab.copies.len().max(1) as u64;
             busiest_bytes = busiest_bytes.max(copy_bytes);
             let is_on_hot_spot = slab.copies.iter().any(|peer| hot.get(peer) >= Some(&HOT_SPOT_FACTOR));
-            let has_earned_copies = reads.bytes >= slab.bytes || (dominant == Some(id) && is_on_hot_spot);
-            if reads.idle_periods < LULL_PERIODS && has_earned_copies && may_spread {
-                eligible.push((id, if is_on_hot_lender { copy_bytes } else { 0 }));
+            let is_due = reads.has_earned_copies || (dominant == Some(id) && is_on_hot_spot);
+            if has_compared {
+                if !slab.copies.iter().any(|peer| self.seemed_hot.contains_key(peer)) {
+                    reads.bytes = 0;
+                }
+                reads.has_earned_copies = reads.bytes >= slab.bytes;
+            }
+            if reads.idle_periods < LULL_PERIODS && (is_due || reads.bytes >= slab.bytes) && may_spread {
+                eligible.push((id, if is_due && is_on_hot_lender { copy_bytes } else { 0 }));
             }
             true
         });
@@ -161,8 +172,8 @@ impl Heat {
         self.dominant.filter(|_| self.alert_periods > 0)
     }
 
-    /// Each with how many times the mean it serves, among the lenders that serve anything.
-    fn hot_lenders(&mut self, peers: &Peers) -> BTreeMap<Peer, usize> {
+    /// Each with how many times the mean it serves, among the lenders that serve anything. `None` if too little has been served to tell.
+    fn hot_lenders(&mut self, peers: &Peers) -> Option<BTreeMap<Peer, usize>> {
         let asked = peers.iter().filter(|(_, lender)| lender.takes_copies());
         let served: BTreeMap<_, _> = asked.filter_map(|(peer, lender)| Some((peer, lender.served_bytes?))).collect();
         self.served_bytes.retain(|peer, _| served.contains_key(peer));
@@ -171,7 +182,7 @@ impl Heat {
         };
         let gains: Vec<(Peer, u64)> = served.iter().map(gain).collect();
         if gains.iter().all(|&(_, bytes)| bytes < MIN_HOT_BYTES) {
-            return BTreeMap::new();
+            return None;
         }
         self.served_bytes = served;
         let total_bytes: u64 = gains.iter().map(|&(_, bytes)| bytes).sum();
@@ -184,6 +195,49 @@ impl Heat {
         let mut confirmed =
             std::mem::replace(&mut self.seemed_hot, hot.map(|(peer, bytes)| (peer, factor(bytes))).collect());
         confirmed.retain(|peer, _| self.seemed_hot.contains_key(peer));
-        confirmed
+        Some(confirmed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use farside_wire::SLAB_UNIT_BYTES;
+
+    use super::*;
+    use crate::protocol::coordinator::standby::Standbys;
+
+    /// Whether a slab spreads, of four that are read alike. Each second has the units read of each, and whether its lender is hot then.
+    fn spreads(seconds: &[(u32, bool)]) -> bool {
+        let mut peers = Peers::with_lenders(&[64; 8]);
+        let ids = [0, 1, 2, 3].map(|index| Slab(index).id(1));
+        let slab = |id| Replicas::new(id, SLAB_UNIT_BYTES, (0..2).map(Peer).collect(), Standbys::new(id, 0));
+        let mut slabs = ids.map(|id| Some(slab(id)));
+        let mut heat = Heat { saturated: (0..8).map(Peer).collect(), ..Heat::default() };
+        for &(units, is_hot) in seconds {
+            for peer in (0..8).map(Peer) {
+                let gain_bytes = if is_hot && peer == Peer(0) { 8 * MIN_HOT_BYTES } else { MIN_HOT_BYTES };
+                *peers[peer].served_bytes.get_or_insert(0) += gain_bytes;
+            }
+            for id in ids {
+                heat.handle_read(id, 1 + units * u32::try_from(SLAB_UNIT_BYTES).unwrap());
+            }
+            heat.asked_at = peers.now;
+            peers.now += Duration::from_secs(1);
+            if !heat.balance(&mut slabs, &mut peers, true).is_empty() {
+                return true;
+            }
+        }
+        false
+    }
+
+    #[test]
+    fn only_reads_while_its_lender_is_hot_earn_a_slab_copies() {
+        assert!(spreads(&[(0, false), (0, false), (1, true), (0, true)]));
+        assert!(!spreads(&[(9, false), (9, false), (0, true), (0, true), (0, true)]));
+    }
+
+    #[test]
+    fn a_burst_of_requests_as_the_heat_ends_earns_no_copies() {
+        assert!(!spreads(&[(0, false), (0, false), (0, true), (9, true), (0, false), (0, false)]));
     }
 }
