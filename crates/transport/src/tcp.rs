@@ -11,13 +11,6 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 /// Enough for a few whole lines to wait in the socket, so that neither end has to attend to the other.
 const BUFFER_BYTES: usize = 4 << 20;
-/// The longest pause before a lost packet is repeated, on a connection that this process opens. It is the least that Linux allows.
-///
-/// Among hundreds of flows on one full link, pauses that double reach many seconds, and a half-sent write holds a lender's buffer
-/// for that long. Such a connection now breaks after about 14 s without any acknowledgement. See journal/lender-write-storms.md.
-const MAX_RETRANSMISSION_PAUSE_MS: libc::c_int = 1000;
-/// Since Linux 6.15.
-const TCP_RTO_MAX_MS: libc::c_int = 44;
 
 /// The size that [`limit_send_buffers`] asks for.
 static SEND_LIMIT_BYTES: OnceLock<usize> = OnceLock::new();
@@ -68,12 +61,6 @@ pub fn open(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     tune(SockRef::from(&socket))?;
     socket.set_linger(Some(Duration::ZERO))?;
-    let pause_ms = MAX_RETRANSMISSION_PAUSE_MS;
-    let bytes = libc::socklen_t::try_from(size_of_val(&pause_ms)).expect("it is small");
-    // SAFETY: the kernel reads `bytes` from `pause_ms`. An older one refuses the option, and keeps its own limit.
-    unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, (&raw const pause_ms).cast(), bytes)
-    };
     Ok(socket)
 }
 
