@@ -36,12 +36,27 @@ The load average passed 600 when the 14 were lost, so the lenders may have had n
 [The soak's writers](../tests/networks/writers) got 78 and 82 MiB/s with 4 and 10 jobs, at 500 Mbit/s with TLS, and lost no connection and no lender. **Its forty jobs had not ended after twelve minutes,** where the links need five.
 Their 640 OpenMP threads shared those four cores with other work, and the run was stopped without a trace. It must be repeated on free cores.
 
-## One dropped connection at ten jobs
+## Dropped connections at ten jobs
 
-A later run of those writers on a quiet machine had one connection closed. Its reason is logged only at the level `debug`, so this is by reading. A healthy job can still lose a connection in two ways.
+We guessed that seven in eight holders had been silent, or that readers had taken the rest of the buffers. The lenders' logs showed neither: [the intake counted too little](bugs/uneven-writes-overfill-a-lenders-buffers.md).
+With that mended, 10, 14 and 20 jobs meet the marks.
 
-- **Seven in eight holders are silent for a second.** While only the relays' share is full, only relays are counted, which are about 32. A lender cannot tell a flow that TCP has backed off from a stopped job's.
-- **All buffers together pass their limit.** Then a reader goes first, and the count does not tell it from a write.
+## Forty jobs
 
-A lender that has itself stood still closes nothing for that: it takes in its sockets' events first, and a connection that has data is not stalled.
-No small cure was found. A longer time for the first is the option that was turned down above. The next such run should have its lenders log at `debug`.
+**They still miss the marks, and have never been run to the end.** The links need 410 s, and each run was cut off after 530. Four ran at once on a machine of 32 cores, each in its own network, with TLS.
+All had the mended intake. Every connection that was closed in the first row was a stalled write's, as were those that we saw of the others.
+
+| Tried | Connections closed, on 12 cores | On 4 | MiB/s that lenders wrote, minute by minute, on 12 cores | On 4 |
+|---|---|---|---|---|
+| Nothing more | 276 | 53 | not recorded | not recorded |
+| Threads that wait for writes poll once a millisecond together, not each. Not committed | 654 | 133 | not recorded | not recorded |
+| TCP repeats a lost packet within a second (`TCP_RTO_MAX_MS`). Committed as "Repeat a lost packet within a second", and reverted | 206 | 70 | 18, 46, 50, 47, 47, 49, 44, 34 | 23, 30, 33, 26, 25, 24, 22, 30 |
+| That, and a write has stalled only after 4 s. Not committed | 206 | 56 | 11, 37, 37, 49, 51, 50, 50, 29 | 18, 37, 31, 24, 25, 30, 18, 27 |
+
+What stands in the way:
+
+- **Half-received writes fall silent for 11 to 27 s,** by the kernel's own count, and seven in eight at once. Nearly all the closing is in the first three minutes, while the jobs fill their heaps.
+  We took that for TCP's back-off, but a limit on it changed nothing. So either the jobs do not send, or the machine was short of memory for sockets, which the four runs shared. Neither was looked at. The next run should be alone, and record `ss -tim` of the senders.
+- **Waiting takes all the cores.** Twelve were full at 50 MiB/s. In a profile of 14 jobs, 56% of the time went to the fault handlers, largely in polling and sleeping. On four cores the jobs get about half of what the links allow.
+
+The lenders wrote in every minute of those runs. Whether each job moved, and whether any took a lender for lost, was not recorded, as jobs' output is read only at their end.

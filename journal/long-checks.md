@@ -166,6 +166,8 @@ What stands in the way, as far as these runs show:
   Forty jobs must each copy a slab off the same two links of 100 Mbit/s, after two looks have agreed that those are hot. Nothing was tried.
 - **Both loads are short of cores with TLS.** The hot lender's took 24 of the 32 on average, and `records` 18, in bursts. [The flood's mark needs cores to spare](fleet-on-one-machine.md#straight-through-the-store). That this is the cause was not shown.
 
+Since then, the causes have been measured for [the flood](bugs/needless-copies-delay-demand-reads.md), [the writers](lender-write-storms.md#dropped-connections-at-ten-jobs) and [the hot lender](store-hot-means-saturated.md#where-the-first-ten-seconds-go). Each still misses a mark.
+
 ## At ccf3964f and 410ebb9a
 
 All ran once, beside other work. **No answer was wrong, and no data was lost.**

@@ -27,6 +27,30 @@ One disturbed run of `bench/fleet/hot` [showed its lenders relieved](sections-fe
 
 **A wrong guess:** a round passed over a lender that it was asking anyway, if 128 KiB were queued there. With two batches in flight and the streams' chunks, that was usual, and both copies were asked. Now only the round's own bytes count.
 
+## Where the first ten seconds go
+
+The hot lender's `one-minute`, at full size with TLS on 32 idle cores, **still misses: 1.14x and 1.11x,** with links 86% full. These are its first seconds at 01e3fd62, where the speed without skew is 1,290 MB/s.
+
+| Second | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| MB/s | 60 | 50 | 220 | 410 | 520 | 670 | 760 | 830 | 960 | 1,050 |
+| Extra copies that exist or have been ordered, of 560 | 16 | 41 | 70 | 116 | 172 | 225 | 289 | 357 | 418 | 467 |
+
+- Noticing takes about a second, and at most two.
+- A job's first pull takes 3.9 s on average, as forty share two links. The bytes alone need 3.4 s for the last of them.
+- Each further pull takes 0.25 to 0.6 s, where an idle link needs 0.17. A slab gets one copy at a time, and the next begins 4 ms later. **That chain is what could be shortened,** by several new copies in one change. It is the core of the protocol, and was left alone.
+
+Two changes to the lender's turns were tried, in one short run each. The host was disturbed, so the speed without skew was only 1,080 to 1,140 MB/s. Neither was committed.
+
+| | GB read in the first ten seconds, for a key and a range |
+|---|---|
+| As it is, undisturbed | 5.2 and 5.5 |
+| Other jobs' prefetches take turns with a pull | 5.9 and 5.5. It may gain a few tenths of a second, but would slow repairs |
+| The oldest pull gets eight turns in a round | 4.1 and 4.6 |
+
+**The cheaper upkeep does not mislead the search here,** by reading. Lenders are asked in turns only if over 128 have nothing of the job's, so among 120 every one is asked in each heartbeat.
+In a larger cluster such a lender's `served_bytes` does come in lumps. It holds none of the job's slabs, so none spreads for its sake. The lumps leave the mean as it is over time, but count fewer lenders as in use, so a hot spot can be taken for a merely hot lender.
+
 ## Tests
 
 The four tests of `balancing.rs` read one range at a time from lenders that kept up, which is just what must no longer spread. They now fill slow links, and assert what they did before. A fifth holds that a slab keeps two copies otherwise.
