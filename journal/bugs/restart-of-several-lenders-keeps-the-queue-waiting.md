@@ -1,6 +1,6 @@
 # After several lenders were restarted together, a job that had fitted waited in the queue
 
-**Status:** mended.
+**Status:** mended, but for a suspended job. That is `tests/bugs/suspended-job-keeps-its-grown-shares`.
 
 - **Found by:** a test from outside.
 - **How it showed:** a job held 162 MiB on each of eight lenders. Four were rebooted together, and from then on it held 320 MiB on five and nothing on three. A second job, which had fitted before, waited until the first ended.

@@ -1,6 +1,6 @@
 # Under a hard `ulimit -v`, a step that started its threads first stayed local
 
-**Status:** mended.
+**Status:** mended, but for very many stacks. That is `tests/bugs/steps-stacks-take-its-caches-addresses`.
 
 - **Found by:** a test from outside.
 - **How it showed:** under 8 GB, a script's step started 16 threads and then filled 600 MiB, all of which stayed local in a budget of 200. With 48 threads, `pthread_create` and `malloc` failed. As a job's first process it was right.
@@ -9,4 +9,5 @@
   A fixed two, as the agent has, was not chosen: it would slow threaded steps under large limits, where nothing was wrong.
 - **Test:** `a_step_that_starts_its_threads_first_has_far_memory_under_a_hard_limit`.
 - **Cost:** nothing without a hard `-v`. Under one, a small step's threads share arenas, and may wait for each other's `malloc`. That was not measured.
-- **What is left:** a small step's stacks can take the same addresses, if they need more than [their eighth](hard-limit-leaves-threads-and-files-an-eighth.md).
+- **What is left:** a small step's stacks can take the same addresses, if they need more than [their eighth](hard-limit-leaves-threads-and-files-an-eighth.md). 120 threads do under 8 GB.
+  The step could start its runtime before such a thread. That was not tried: `pthread_create` would be a new place for that start, and threaded steps that stay small would pay for it.
