@@ -77,7 +77,10 @@ impl Thread {
     fn run(&self, store: &Arc<Store>, slabs: Vec<Whereabouts>, first_members: Vec<Member>, orders: &Receiver<Order>) {
         Effort::default().make(|patience| self.copies.follow_members(patience));
         // Any list leads to the present one, sooner or later.
-        store.set_members(self.copies.members().unwrap_or(first_members));
+        let members = self.copies.members().unwrap_or_else(|| first_members.clone());
+        // The store remembers the host of a lender that it has seen leave the list. It would take any other for a host of its own.
+        store.set_members(members.iter().cloned().chain(unlisted_holders(&slabs, first_members, &members)).collect());
+        store.set_members(members);
         let mut living = BTreeSet::from_iter(slabs.iter().map(|slab| slab.id));
         store.adopt(slabs);
         self.copies.set_owner(Some(Arc::clone(store)));
@@ -107,4 +110,14 @@ impl Thread {
         // Only a thread with this one's descriptors can stop the store.
         self.copies.set_owner(None);
     }
+}
+
+/// Those of the `former` members that hold any of the `slabs`, and are not `listed` any more. They take no copies until they have answered.
+fn unlisted_holders(slabs: &[Whereabouts], former: Vec<Member>, listed: &[Member]) -> impl Iterator<Item = Member> {
+    let holders = BTreeSet::from_iter(slabs.iter().flat_map(|slab| &slab.copies).map(|holder| holder.lender));
+    let is_unlisted = |old: &Member| listed.iter().all(|new| new.id != old.id && new.address != old.address);
+    former
+        .into_iter()
+        .filter(move |old| holders.contains(&old.id) && is_unlisted(old))
+        .map(|old| Member { draining: true, ..old })
 }

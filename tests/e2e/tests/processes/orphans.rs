@@ -170,6 +170,27 @@ fn an_orphan_syncs_although_its_job_alone_is_cut_off_from_a_lender() {
 }
 
 #[test]
+fn an_orphans_sync_knows_the_host_of_a_lender_that_was_unlisted_before_its_parent_died() {
+    let mut cluster = Cluster::start(1, "384MiB");
+    let (etcd, through_proxy) = cluster.etcd_proxy();
+    cluster.add_lender_with(&["--host=shared", "--capacity=384MiB", &through_proxy]);
+    let mut family = Family::start(&cluster, &["--unreachable-timeout=5s"], FIRST_PROCESS, "stops");
+    etcd.set_cut(true);
+    // The lease lapses, and the lender stays a member for as long again.
+    std::thread::sleep(5 * farside_cluster::directory::LEASE_TIME / 2);
+    family.job.signal(Signal::KILL);
+    // The heap's new owner has its list from the other lender by then.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster.kill(0);
+    assert_eq!(family.ask("check"), RIGHT, "{}", family.job.stderr());
+    cluster.add_lender_on("shared", "384MiB");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(family.ask("sync"), "failed\n");
+    assert!(family.job.stderr().contains("has inherited is not on two lenders"), "{}", family.job.stderr());
+    family.finish();
+}
+
+#[test]
 fn an_orphaned_heap_is_repaired_and_given_standbys_without_the_caretakers() {
     let mut cluster = Cluster::without_caretakers(3, "256MiB", false);
     let mut family = Family::start(&cluster, &[], STEP, "is-killed");
