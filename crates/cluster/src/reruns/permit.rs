@@ -145,8 +145,11 @@ impl Permit {
     }
 
     /// Replaces the witnesses that are not among the `members` any more, and adds any that are lacking.
-    pub fn follow(&mut self, members: &[Member], own_hosts: &[String], now: Instant) {
-        let chosen = witnesses::choose(members, &self.terms.witnesses, own_hosts, &mut self.random);
+    ///
+    /// `answering` has those that answer the job's program. It only decides among the lenders of one host, and may be out of date.
+    pub fn follow(&mut self, members: &[Member], answering: &BTreeSet<LenderId>, own_hosts: &[String], now: Instant) {
+        let members = witnesses::without_superseded(members, answering);
+        let chosen = witnesses::choose(&members, &self.terms.witnesses, own_hosts, &mut self.random);
         self.change_to(chosen, now);
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use farside_wire::Member;
+use farside_wire::{LenderId, Member};
 
 use crate::directory::Witness;
 
@@ -56,6 +56,13 @@ pub fn choose(
     chosen
 }
 
+/// The `members`, less each that is silent although a lender in service on its host is `answering`. A crashed one keeps its lease for a while.
+pub fn without_superseded(members: &[Member], answering: &BTreeSet<LenderId>) -> Vec<Member> {
+    let in_service = members.iter().filter(|lender| answering.contains(&lender.id) && !lender.draining);
+    let hosts = BTreeSet::from_iter(in_service.map(|lender| &lender.host));
+    members.iter().filter(|lender| answering.contains(&lender.id) || !hosts.contains(&lender.host)).cloned().collect()
+}
+
 /// Puts an `answering` lender in the place of each silent witness, if its host has one, or else its rack. The others stay.
 ///
 /// So every rack keeps its number of voters, whether the silent ones have left for good or are only out of reach.
@@ -92,8 +99,6 @@ pub fn quorum(witnesses: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use farside_wire::LenderId;
-
     use super::*;
 
     /// So many hosts in each rack.
@@ -120,6 +125,18 @@ mod tests {
                 assert!(witnesses.len() - lost >= quorum && lost < quorum, "{rack} of {count} hosts");
             }
         }
+    }
+
+    #[test]
+    fn a_silent_lender_makes_way_only_for_one_on_its_host_that_answers() {
+        let member = |(id, host): (u16, &str)| Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), host, 1);
+        let [crashed, successor, alone] = [(1, "a"), (2, "a"), (3, "b")].map(member);
+        let answering = BTreeSet::from([successor.id]);
+        let all = [crashed.clone(), successor.clone(), alone.clone()];
+        assert_eq!(without_superseded(&all, &answering), [successor.clone(), alone]);
+        assert_eq!(without_superseded(&all[..1], &answering), all[..1]);
+        let beside_a_drain = [crashed, Member { draining: true, ..successor }];
+        assert_eq!(without_superseded(&beside_a_drain, &answering), beside_a_drain);
     }
 
     #[test]

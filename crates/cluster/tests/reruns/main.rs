@@ -291,6 +291,18 @@ fn silent_racks_and_then_the_loss_of_another(seed: u64) {
     assert!(world.rerun.is_some_and(|rerun| rerun.outcome.is_some()), "one rack's loss holds up a dead job's rerun");
 }
 
+/// The outage begins while the crashed lenders still have their leases.
+fn replaced_crashes_and_then_an_outage_of_etcd(seed: u64) {
+    let mut world = some_world(seed);
+    for host in 0..world.random.usize(1..=world.hosts.len()) {
+        world.crash(host);
+        world.start_lender(host);
+        run_without_a_break(&mut world, SECOND);
+    }
+    world.is_etcd_up = false;
+    run_without_a_break(&mut world, 30 * SECOND);
+}
+
 fn tell(story: fn(u64), seeds: Range<u64>) {
     for seed in seeds {
         assert!(std::panic::catch_unwind(|| story(seed)).is_ok(), "seed {seed} has failed");
@@ -373,6 +385,11 @@ fn a_job_that_is_cut_off_from_etcd_keeps_its_witnesses_in_several_racks() {
 }
 
 #[test]
+fn a_crashed_witness_gives_way_to_its_successor_before_its_lease_lapses() {
+    tell(replaced_crashes_and_then_an_outage_of_etcd, QUICK_SEEDS);
+}
+
+#[test]
 #[ignore = "it takes minutes"]
 fn many_seeds_keep_jobs_and_reruns_apart() {
     let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
@@ -388,6 +405,8 @@ fn many_seeds_keep_jobs_and_reruns_apart() {
         an_operators_mistake_and_a_partition,
         missed_restarts_and_then_an_outage_of_etcd,
         silent_racks_and_then_the_loss_of_another,
+        a_retired_rack_and_missed_restarts,
+        replaced_crashes_and_then_an_outage_of_etcd,
     ] {
         tell(story, first..first + number("RERUNS_SEEDS", 100_000));
     }

@@ -3,7 +3,7 @@
 //! The permit, the fence, the choice of witnesses and each lender's book are the real ones. The steps by which the agent, the lender and
 //! the rerun drive them are modelled, and any time may pass between two. The job shows no life but its lease, as behind a firewall.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -107,6 +107,8 @@ pub struct Job {
     is_in_doubt: bool,
     /// The members when it last reached etcd.
     listed: Vec<Member>,
+    /// The lenders that answered its program when that last reported.
+    answering: BTreeSet<LenderId>,
     asked_at: Instant,
     /// The generation that a static step waits for.
     announced: Option<u64>,
@@ -166,6 +168,7 @@ impl World {
             written: None,
             is_in_doubt: false,
             listed: Vec::new(),
+            answering: BTreeSet::new(),
             asked_at: now,
             announced: None,
             runs_unseen: false,
@@ -446,6 +449,11 @@ impl World {
     /// It reads the orders before it writes anything new, so a write and the read that confirms it are a step apart.
     fn speak_to_etcd(&mut self) {
         let members = self.members();
+        if !self.hesitates() {
+            let answers =
+                |host: &&Host| host.lender.is_some() && !(host.is_paused || host.cuts.from_job || host.cuts.to_job);
+            self.job.answering = self.hosts.iter().filter(answers).map(|host| host.member.id).collect();
+        }
         let (job, etcd) = (&mut self.job, &mut self.etcd);
         job.is_in_doubt |= etcd.job_lease_end.is_none_or(|end| end <= self.now);
         etcd.job_lease_end = Some(self.now + LEASE_TIME);
@@ -468,7 +476,7 @@ impl World {
         }
         etcd.notes.entry = Some(job.record.clone());
         job.written = Some(job.record.generation);
-        job.permit.follow(&members, &[], self.now);
+        job.permit.follow(&members, &job.answering, &[], self.now);
         job.listed = members;
     }
 

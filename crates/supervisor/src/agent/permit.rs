@@ -116,10 +116,9 @@ impl Permit {
 
     /// Has the witnesses follow those members.
     pub fn follow_members(&self) {
-        let members = self.members.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        // A lender that has crashed keeps its lease for a while, and etcd may go down before that has lapsed.
-        let members = self.audience.without_silent_neighbours(&members);
-        self.with(|permit| permit.follow(&members, &self.own_hosts, Instant::now()));
+        let answering = self.audience.answering();
+        let members = self.members.lock().unwrap_or_else(PoisonError::into_inner);
+        self.with(|permit| permit.follow(&members, &answering, &self.own_hosts, Instant::now()));
     }
 
     /// Has the witnesses follow the lenders that answer, while the agent's own watch of etcd may be out of date.

@@ -162,11 +162,9 @@ impl Audience {
         self.state().members.clone()
     }
 
-    /// The `members`, less any that does not answer the foremost program while another of them on its host does.
-    pub fn without_silent_neighbours(&self, members: &[Member]) -> Vec<Member> {
-        let answering = BTreeSet::from_iter(self.state().outlook.lenders.iter().map(|lender| lender.id));
-        let hosts = BTreeSet::from_iter(members.iter().filter(|it| answering.contains(&it.id)).map(|it| &it.host));
-        members.iter().filter(|it| answering.contains(&it.id) || !hosts.contains(&it.host)).cloned().collect()
+    /// The lenders that answered the foremost program when it last reported.
+    pub fn answering(&self) -> BTreeSet<LenderId> {
+        self.state().outlook.lenders.iter().map(|lender| lender.id).collect()
     }
 
     /// Every lender that a program may be using.
@@ -256,17 +254,6 @@ mod tests {
 
     fn departed(audience: &Audience) -> Vec<LenderId> {
         audience.whole().departures.iter().map(|departure| departure.lender.id).collect()
-    }
-
-    #[test]
-    fn a_silent_lender_makes_way_only_for_one_on_its_host_that_answers() {
-        let member = |(id, host): (u16, &str)| Member::new(LenderId(id.into()), ([127, 0, 0, 1], id).into(), host, 1);
-        let [crashed, successor, alone] = [(1, "a"), (2, "a"), (3, "b")].map(member);
-        let audience = Audience(Arc::default());
-        audience.set_outlook(0, Outlook { lenders: vec![successor.clone()], ..Outlook::default() });
-        let all = [crashed.clone(), successor.clone(), alone.clone()];
-        assert_eq!(audience.without_silent_neighbours(&all), [successor, alone]);
-        assert_eq!(audience.without_silent_neighbours(&all[..1]), [crashed]);
     }
 
     #[test]
