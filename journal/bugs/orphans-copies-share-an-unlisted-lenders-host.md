@@ -12,5 +12,6 @@
   - To let an unknown host count as the same as any other. An orphan's sync would fail beside such a lender in a cluster of two, although both copies are good.
 - **Test:** `orphans.rs`: `an_orphans_sync_knows_the_host_of_a_lender_that_was_unlisted_before_its_parent_died`. Its steps were seen to give the other outcome without the fix.
 - **Wrong turns:** if the other holder dies at once, the owner gets the cut-off lender's own stale list, which has the host. And if the second lender joins first, some copies move to it before the loss. The sync then fails, rightly.
+  The first fix did nothing: the guardian's settings had a field for the first members, but the agent had never filled it.
 - **Cost:** copies now stay on such a lender while it answers, as a living process's do.
 - **What is left:** a lender that both joined and was unlisted between the job's start and the process's death still counts as a host of its own. Its copies move off it as soon as two other hosts have room.

@@ -76,8 +76,8 @@ impl Owner {
 impl Thread {
     fn run(&self, store: &Arc<Store>, slabs: Vec<Whereabouts>, first_members: Vec<Member>, orders: &Receiver<Order>) {
         Effort::default().make(|patience| self.copies.follow_members(patience));
-        // Any list leads to the present one, sooner or later.
-        let members = self.copies.members().unwrap_or_else(|| first_members.clone());
+        // Any list leads to the present one, sooner or later, and so do the holders.
+        let members = self.copies.members().unwrap_or_default();
         // The store remembers the host of a lender that it has seen leave the list. It would take any other for a host of its own.
         store.set_members(members.iter().cloned().chain(unlisted_holders(&slabs, first_members, &members)).collect());
         store.set_members(members);

@@ -396,6 +396,8 @@ impl Tree {
         // No number is used twice, as its key may have been kept.
         self.heaps += 1;
         self.checkpoint.write(Key::Heaps, &self.heaps, &[]);
+        // A new guardian learns from these the hosts of lenders that leave the list later.
+        self.settings.members = self.audience.members();
         let Ok((guardian, guardians_id)) = self.guardian.introduce(self.heaps, &self.settings, &self.job_state_file)
         else {
             return;
