@@ -26,6 +26,6 @@ the decision was made, so [ARCHITECTURE.md](../ARCHITECTURE.md) is the place for
 | installing, and the report | [newcomer](newcomer.md), [packages-and-slurm](packages-and-slurm.md), [core-dumps](core-dumps.md), [runtime-sampler](runtime-sampler.md), [rescuing-a-job](rescuing-a-job.md), [pipelines-and-schedulers](pipelines-and-schedulers.md), [a-tree-of-processes](a-tree-of-processes.md), [fork-guardian](fork-guardian.md), [fork-keepers](fork-keepers.md), [narrowing-snapshots](narrowing-snapshots.md), [workers-adopt-inherited-lines](workers-adopt-inherited-lines.md), [diagnosis-in-python](diagnosis-in-python.md), [driver-python-budget](driver-python-budget.md), [driver-python-exactness](driver-python-exactness.md), [driver-python-parts](driver-python-parts.md) |
 | how large the code is, and which rules we tried to delete | [size-of-the-code](size-of-the-code.md), [layout-of-the-crates](layout-of-the-crates.md), which has the old names, [cache-structure](cache-structure.md) |
 | how the checks are kept quick, and a loss of speed is noticed | [one-pool-of-tests](one-pool-of-tests.md), [regression-records](regression-records.md), [publishing-on-one-commit](publishing-on-one-commit.md) |
-| what was mended for 0.6.0 | [night-with-harder-faults](night-with-harder-faults.md), [store-even-pairs](store-even-pairs.md), [writes-wait-at-home](writes-wait-at-home.md), [budgets-are-measured](budgets-are-measured.md), [orphaned-heaps-have-an-owner](orphaned-heaps-have-an-owner.md), [replacing-the-guardian](replacing-the-guardian.md), [lenders-that-are-expected-back](lenders-that-are-expected-back.md), [a-count-for-each-writer](a-count-for-each-writer.md), [a-hard-limit-on-addresses](a-hard-limit-on-addresses.md), [crash-reporters-keep-their-buffers](crash-reporters-keep-their-buffers.md), [forecasts-that-hold](forecasts-that-hold.md), [qsort-of-wide-rows](qsort-of-wide-rows.md), [tests-have-tls](tests-have-tls.md), [reruns-count-only-answers](reruns-count-only-answers.md), [risks-count-lost-hosts](risks-count-lost-hosts.md), [store-racks-stay-apart](store-racks-stay-apart.md), [store-waits-count-bytes](store-waits-count-bytes.md), [lender-write-storms](lender-write-storms.md), [dormant-steps](dormant-steps.md), [the-first-process-steps-down](the-first-process-steps-down.md), [every-verdict-expires](every-verdict-expires.md), [thrashing-is-measured](thrashing-is-measured.md), [nans-follow-the-stock-loop](nans-follow-the-stock-loop.md), [kernels-that-crash-in-a-move](kernels-that-crash-in-a-move.md) |
+| what was mended for 0.6.0 | [night-with-harder-faults](night-with-harder-faults.md), [store-even-pairs](store-even-pairs.md), [writes-wait-at-home](writes-wait-at-home.md), [budgets-are-measured](budgets-are-measured.md), [orphaned-heaps-have-an-owner](orphaned-heaps-have-an-owner.md), [replacing-the-guardian](replacing-the-guardian.md), [siblings-share-a-window](siblings-share-a-window.md), [reproducers-that-did-not-show](reproducers-that-did-not-show.md), [lenders-that-are-expected-back](lenders-that-are-expected-back.md), [a-count-for-each-writer](a-count-for-each-writer.md), [a-hard-limit-on-addresses](a-hard-limit-on-addresses.md), [crash-reporters-keep-their-buffers](crash-reporters-keep-their-buffers.md), [forecasts-that-hold](forecasts-that-hold.md), [qsort-of-wide-rows](qsort-of-wide-rows.md), [tests-have-tls](tests-have-tls.md), [reruns-count-only-answers](reruns-count-only-answers.md), [risks-count-lost-hosts](risks-count-lost-hosts.md), [store-racks-stay-apart](store-racks-stay-apart.md), [store-waits-count-bytes](store-waits-count-bytes.md), [lender-write-storms](lender-write-storms.md), [dormant-steps](dormant-steps.md), [the-first-process-steps-down](the-first-process-steps-down.md), [every-verdict-expires](every-verdict-expires.md), [thrashing-is-measured](thrashing-is-measured.md), [nans-follow-the-stock-loop](nans-follow-the-stock-loop.md), [kernels-that-crash-in-a-move](kernels-that-crash-in-a-move.md) |
 | speed in 0.6.0 | [night-with-tls](night-with-tls.md) first; [night-on-163-machines](night-on-163-machines.md), [tls-records](tls-records.md), [lender-processor-time](lender-processor-time.md), [sections-stragglers](sections-stragglers.md), [sections-depth-by-waits](sections-depth-by-waits.md), [sweeps-in-the-night](sweeps-in-the-night.md), [programs-that-got-slower](programs-that-got-slower.md), [what-page-faults-would-cost](what-page-faults-would-cost.md), [paging-what-got-slower](paging-what-got-slower.md), [paging-sweeps-on-trial](paging-sweeps-on-trial.md), [paging-without-huge-pages](paging-without-huge-pages.md) |
 | many jobs at once | `fleet-*`, [scale-to-the-target](scale-to-the-target.md), [scale-the-real-size](scale-the-real-size.md), [scale-questions-for-separate-machines](scale-questions-for-separate-machines.md), [scale-sixteen-threads](scale-sixteen-threads.md) |

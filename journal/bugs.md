@@ -12,18 +12,26 @@ Mended, wholly or in part:
 
 - [A Go program behind a wrapper script lost its far memory](bugs/go-program-behind-a-wrapper-script-is-local.md)
 - [A PHP script with 400 MiB of strings took 45 times as long in a budget of 300 MiB](bugs/phps-allocator-thrashes-on-its-chunk-headers.md)
+- [A `MAP_FIXED` that a full cluster refused a forked child left zeros behind](bugs/refused-mapping-zeroes-a-childs-bytes.md)
+- [A `prlimit` just after a spawn ended the job](bugs/prlimit-after-a-spawn-ends-the-job.md)
 - [A `qsort` of wide rows that were in order waited for every few pages](bugs/qsort-of-ordered-rows-waits-for-every-few-pages.md)
 - [A background thread gave the runtime its priority](bugs/low-priority-thread-gives-the-runtime-its-priority.md)
 - [A child that grew after all keys of threads were taken ended the job](bugs/worker-without-a-free-key-ends-the-job.md)
+- [A child that sweeps its parent's heap can pass the budget for a moment](bugs/reading-child-passes-the-budget.md)
 - [A cluster that was sized by the rule refused its job's reservation](bugs/sized-cluster-refuses-a-reservation.md)
 - [A container that ended with `unshare` left its memory](bugs/container-that-ends-with-unshare-leaves-its-memory.md)
 - [A container's first process was shown a child that `kill` then denied](bugs/containers-job-cannot-kill-a-listed-child.md)
 - [A crash reporter took away all of a tuned job's buffers](bugs/crash-reporter-takes-all-buffers.md)
+- [A crashed witness was kept for its lease, although its host had a new lender](bugs/crashed-witness-outlasts-its-successor-on-the-same-host.md)
 - [A daemon with threads stayed local after `setuid`](bugs/daemon-with-threads-stays-local-after-setuid.md)
 - [A dead job that no command listed filled its owner's quota](bugs/unlisted-dead-job-fills-its-owners-quota.md)
 - [A dead job's rerun waited for the end of a rolling restart](bugs/rerun-waits-out-a-rolling-restart.md)
+- [A drain that had room, but was slow, raised an alert](bugs/slow-drain-raises-an-alert.md)
 - [A failed `setns` made the job's own program step down](bugs/failed-setns-makes-the-program-step-down.md)
+- [A folder of tuned packages was up to date for good after one failed training](bugs/failed-training-is-stamped-as-current.md)
+- [A forecast counts only one worker's mapped input](bugs/forecast-counts-one-workers-mapped-input.md)
 - [A forgotten job ran beside its rerun while etcd was down](bugs/forgotten-job-runs-beside-its-rerun-without-etcd.md)
+- [A forked child's runtime overwrote the stacks of its parent's other threads](bugs/runtime-thread-overwrites-an-inherited-stack.md)
 - [A forked child's sync failed while a slow repair was moving](bugs/childs-sync-fails-during-a-slow-repair.md)
 - [A forked child's sync fails during a moving repair, if its target has had the slabs before](bugs/childs-sync-fails-at-a-second-repair-to-one-lender.md)
 - [A forked worker whose parent has exited all but stops beside one paused lender](bugs/orphaned-worker-stalls-beside-a-paused-lender.md)
@@ -36,11 +44,13 @@ Mended, wholly or in part:
 - [A job that has missed a rolling restart stands still in the next outage of etcd](bugs/job-stands-still-after-a-rolling-restart-that-it-has-missed.md)
 - [A job that lost etcd and its lenders while it computed never ended](bugs/cut-off-job-outwaits-its-timeout-for-ever.md)
 - [A job that started as etcd returned was refused memory](bugs/job-is-refused-memory-as-etcd-returns.md)
+- [A job that started its threads anew for each batch was never seen to thrash](bugs/new-threads-hide-thrashing.md)
 - [A job that was cut off from etcd moved all its witnesses into one rack](bugs/cut-off-jobs-witnesses-shrink-to-one-rack.md)
 - [A job that was killed during a static step kept its quota for ever](bugs/dead-job-with-a-static-step-keeps-its-quota-for-ever.md)
 - [A job that woke in an outage of etcd was ended, although its data was safe](bugs/woken-job-is-ended-in-an-outage-of-etcd.md)
 - [A job whose lenders had been replaced stood still without etcd](bugs/job-stands-still-once-its-lenders-were-replaced.md)
 - [A job with a pool of workers fails its rehearsal, and gets no forecast](bugs/rehearsal-of-a-pool-gives-no-forecast.md)
+- [A job without a reservation that began during a restart of several lenders was refused at once](bugs/new-job-is-refused-while-lenders-restart.md)
 - [A job's core dump held the keys of its TLS connections](bugs/tls-keys-in-core-dumps.md)
 - [A job's writes waited for ever when all lenders were restarted during a repair](bugs/write-waits-for-ever-when-all-lenders-stop-during-a-repair.md)
 - [A late start took a step's closed standard descriptors](bugs/late-start-takes-a-closed-standard-descriptor.md)
@@ -67,6 +77,7 @@ Mended, wholly or in part:
 - [A rerun never ended a running job whose agent was stopped](bugs/rerun-never-ends-a-running-job-whose-agent-is-stopped.md)
 - [A rerun that waited for a suspended job held up the whole queue](bugs/stuck-rerun-holds-up-every-owners-queue.md)
 - [A rerun waited for ever because of lenders that had left in good order](bugs/rerun-waits-for-ever-for-retired-witnesses.md)
+- [A restore of etcd from before a rolling restart enlarged running jobs' holds](bugs/restored-backup-enlarges-reservations.md)
 - [A running job gave up parting its copies for good](bugs/parting-is-given-up-for-good.md)
 - [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
 - [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
@@ -87,16 +98,19 @@ Mended, wholly or in part:
 - [After `farside budget` has lowered a budget, forked children use half of the old one, unannounced](bugs/lowered-budget-is-ignored-by-forked-children.md)
 - [After `farside budget` has lowered a budget, small blocks take the job far over it](bugs/lowered-budget-is-exceeded-by-small-blocks.md)
 - [After `farside status`, a rerun ran beside a job that was cut off](bugs/status-unlists-a-cut-off-job-so-two-runs-publish.md)
+- [After a finished restart, a new step took one stopped lender for several](bugs/new-step-takes-one-stopped-lender-for-several.md)
 - [After a reboot, a rerun waited for ever on the very machine](bugs/rerun-waits-for-ever-after-its-machine-has-rebooted.md)
 - [After a restart of all lenders the turns stopped at the second successor](bugs/lenders-turns-stop-after-two-successors.md)
 - [After a restore of etcd, lenders that had left in good order counted as lost hosts](bugs/restored-backup-puts-safe-data-in-doubt.md)
 - [After a restore of etcd, the rerun of a job that had ended waited for an operator](bugs/restored-backup-blocks-the-rerun-of-an-ended-job.md)
 - [After etcd had lost its data, a rerun ran beside a job that was cut off](bugs/emptied-etcd-takes-cut-off-witnesses-for-retired.md)
 - [After pauses, caretakers piled a suspended job's copies on the same lenders](bugs/caretakers-pile-copies-on-the-same-lenders.md)
+- [After several lenders were restarted together, a job that had fitted waited in the queue](bugs/restart-of-several-lenders-keeps-the-queue-waiting.md)
 - [After the disk had once been full, no run with `--learn-from` started](bugs/full-disk-stops-every-learning-run.md)
 - [Among three lenders, a slow one is never named or left](bugs/slow-lender-is-never-left-among-three.md)
 - [An allocation gave up on restarting lenders before their `--stop-timeout`](bugs/allocation-gives-up-before-the-stop-timeout.md)
 - [An allocation that waited for the lenders' restart was refused in the middle of their turns](bugs/allocation-is-refused-while-lenders-take-turns.md)
+- [An allocation that waited in a suspended job awaited repair for as long as it slept](bugs/suspended-jobs-waiting-allocation-awaits-repair.md)
 - [An allocation waited on and on beside slow lenders that kept pausing](bugs/allocation-waits-on-beside-lenders-that-keep-pausing.md)
 - [An allocation waited without end for lenders that were stopped for good](bugs/allocation-waits-for-lenders-that-never-return.md)
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
@@ -113,6 +127,8 @@ Mended, wholly or in part:
 - [Each step used 92 process ids](bugs/steps-wrap-the-process-ids.md)
 - [Every small step took ten times as long](bugs/every-small-step-takes-ten-times-as-long.md)
 - [If etcd was restored while lenders rebooted, a job that needed them was refused with 78](bugs/restore-during-a-reboot-refuses-for-good.md)
+- [In a container, `kill -TERM -1` also hit the commands that handlers started](bugs/signal-to-all-hits-the-clean-up.md)
+- [In a full cluster of two hosts, one lender's pause ended a job with a forked child](bugs/full-cluster-ends-a-forking-job-that-waits-for-a-second-host.md)
 - [In a worker, a page that was unmapped beside a locked robust mutex read as zeros](bugs/unmapped-page-beside-a-robust-mutex-reads-as-zeros.md)
 - [In an outage, a child's first sync ended the job](bugs/childs-first-sync-ends-the-job-in-an-outage.md)
 - [In unequal racks, one crashed lender made a dead job's rerun wait for an operator](bugs/one-crashed-lender-blocks-a-rerun-in-unequal-racks.md)
@@ -122,7 +138,9 @@ Mended, wholly or in part:
 - [Lowering the budget drove a loop off a good plan, and it stayed off](bugs/lowered-budget-drives-a-loop-off-its-plan.md)
 - [Moves put both copies of a slab in one rack](bugs/moves-join-copies-in-one-rack.md)
 - [Near a full cluster, tuned pandas crashed or was refused where the wheel answered](bugs/tuned-pandas-segfaults-near-a-full-cluster.md)
+- [Needless copies delay the flood's demand reads](bugs/needless-copies-delay-demand-reads.md)
 - [No job started under a hard `ulimit -v`](bugs/no-job-starts-under-a-hard-limit.md)
+- [On two hosts, a lender that shrank froze a job](bugs/shrinking-lender-freezes-a-job-on-two-hosts.md)
 - [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
 - [Once one of three racks was gone, a job that was cut off from etcd never replaced a witness](bugs/retired-rack-freezes-a-cut-off-jobs-witnesses.md)
 - [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
@@ -130,6 +148,7 @@ Mended, wholly or in part:
 - [One slow witness made a job stand still](bugs/one-slow-witness-makes-a-job-stand-still.md)
 - [Pinned memory beyond the budget ended the job](bugs/pinned-memory-ends-the-job.md)
 - [Plain pools of forked children exceeded their budget](bugs/plain-pools-exceed-their-budget.md)
+- [Sleeping workers kept their starved windows, and their parent crawled](bugs/sleeping-workers-keep-their-starved-windows.md)
 - [Small steps used up the limit on processes](bugs/small-steps-use-up-the-limit-on-processes.md)
 - [The checker's proxy jammed on crowded cores, and failed three clusters at once](bugs/checkers-proxy-jams.md)
 - [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
@@ -155,6 +174,9 @@ Mended, wholly or in part:
 - [Under TLS, the end of a pull waited for its whole timeout](bugs/tls-read-waits-while-it-holds-bytes.md)
 - [Under `-flto`, an installed archive's bitcode was compiled unchecked, and not tuned](bugs/installed-bitcode-is-trusted.md)
 - [Under `farside playground --`, one Ctrl-C reached the job twice](bugs/playground-doubles-ctrl-c.md)
+- [Under a hard `ulimit -v`, a step that started its threads first stayed local](bugs/threaded-step-stays-local-under-a-hard-limit.md)
+- [Under a hard limit, a script's lower one was lost at its next `exec`](bugs/lower-hard-limit-is-lost-at-an-exec.md)
+- [Under a hard limit, a tuned job had half the threads of an untuned one](bugs/tuned-job-has-half-the-threads.md)
 - [Under a hard limit, threads that used up their eighth ended the job](bugs/hard-limit-leaves-threads-and-files-an-eighth.md)
 - [Under a tracer, a step's bare mapping stayed local](bugs/traced-steps-bare-mapping-stays-local.md)
 - [Warnings gave remedies that did not apply](bugs/remedy-does-not-apply.md)
@@ -162,6 +184,7 @@ Mended, wholly or in part:
 - [With an explicit `--unreachable-timeout`, an allocation did not wait for restarting lenders](bugs/explicit-timeout-refuses-during-a-restart.md)
 - [With one kind of NaN, a negated product gave it the other sign](bugs/lone-nan-changes-sign-in-a-negated-product.md)
 - [With two racks, a healthy cluster refused arrays that it granted without them](bugs/two-racks-refuse-arrays.md)
+- [Writes of uneven lengths overfilled a lender's buffers](bugs/uneven-writes-overfill-a-lenders-buffers.md)
 - [`--learn-from` multiplied old costs every night](bugs/learnt-costs-multiply-until-a-loop-cannot-escape.md)
 - [`--max-thrashing` ended healthy jobs, and called them many times as slow as they were](bugs/healthy-job-is-ended-for-thrashing.md)
 - [`a_line_moves_by_the_run` failed now and then](bugs/test-of-runs-fails-when-threads-share-habits.md)
@@ -172,15 +195,17 @@ Mended, wholly or in part:
 - [`farside drain` and `farside resize` gave up when their lender was silent for three seconds](bugs/drain-gives-up-at-one-silence.md)
 - [`farside rehearse --scale` names too small a `--reserve`, and the real job dies](bugs/forecast-reserves-too-little.md)
 - [`farside status` called safe data at risk, and rolling restarts stalled](bugs/status-calls-safe-data-at-risk.md)
+- [`farside tune` hung on a program whose library hooks glibc's own `mmap`](bugs/tuning-hangs-beside-ucx.md)
 - [`make uninstall` deleted another folder if the prefix had a blank](bugs/uninstall-deletes-beside-its-prefix.md)
 - [`rehearse --scale` takes a mapped input for code, and its budget makes the real job thrash](bugs/forecast-takes-a-mapped-input-for-code.md)
+- [`survives` was null while jobs allocated](bugs/status-doubts-slabs-that-are-being-granted.md)
 
 Open:
 
-- [A child that sweeps its parent's heap can pass the budget for a moment](bugs/reading-child-passes-the-budget.md)
-- [A drain that has room, but is slow, raises an alert](bugs/slow-drain-raises-an-alert.md)
-- [A forecast counts only one worker's mapped input](bugs/forecast-counts-one-workers-mapped-input.md)
+- [A budget that falls far leaves tuned loops no shared cache](bugs/lowered-budget-leaves-no-shared-cache.md)
+- [A handler that was held up marks a line as changed after its sweep has passed](bugs/late-handler-dirties-a-passed-line.md)
 - [General code once took 249,020 page faults in the test of a freed tree](bugs/freed-tree-once-ran-on-faults.md)
+- [Lenders that are forgotten by mistake keep a replaced job running](bugs/forgotten-lenders-keep-a-replaced-job-running.md)
 
 ## Tuned Python packages
 
