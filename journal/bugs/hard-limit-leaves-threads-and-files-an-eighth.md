@@ -9,13 +9,23 @@
   `farside run` and `farside budget` name the bound on each process when the budget is above it. They do not refuse, as several processes together can use more.
 - **Tests:** `a_job_that_is_refused_more_threads_or_mappings_goes_on` and `a_budget_that_a_hard_limit_cuts_short_is_said_to_be`; seen to fail without the fix.
 - **Cost:** nothing without a hard limit. Under one, each such call reads two files of `/proc`, and a job has about a tenth fewer threads than it had just before its end.
-- **More room:** before the program is refused, the cache [unmaps the end of the far range](../../crates/cache/src/space/mod.rs), if no object has ever been there and that is enough. That can be half of the range, so threads and files can have about 45% of a large limit.
-  The heap never gets those addresses back, and later workers may stay local for want of them. Only a program that would have been refused pays that. The test is `a_mapped_file_and_threads_get_the_addresses…`; seen to fail without it.
-- **What is left:** the rest. The general arena has the other half of the range from the start, and the cache's tables have 0.8 GiB. So the reproducer's 1.6 GiB of stacks cannot fit under its 2 GiB. Small mappings, `mremap`, `mprotect` and bare calls are not asked about, and can still take the last of it. `farside status` shows the budget without the bound.
+- **What is left:** threads and files still have only that eighth. Small mappings, `mremap`, `mprotect` and bare calls are not asked about, and can still take the last of it. `farside status` shows the budget without the bound.
   The same test found that [a script's own lower hard limit was lost](lower-hard-limit-is-lost-at-an-exec.md).
 
 | Option | Verdict |
 |---|---|
 | A trial mapping before each thread | While it stands it takes the very room that the last thread needs for its start. Not built |
-| **Shrink the far range when the program needs room** | Built later, for the half that the heap does not take at its start |
+| Shrink the far range when the program needs room | Built, and taken back: see below |
 | **Measure what is mapped** | Built |
+
+## Shrinking the far range, and why that was taken back
+
+In 00396e69, before the program was refused, the cache unmapped the end of the far range for good, if no object had ever been there. Threads and files could then have about 45% of a large limit: 371 threads under 8 GB, for 132.
+We had thought that only a program that would have been refused pays for that. But such a program goes on. A test from outside found two new bugs:
+
+- **Ended threads left no addresses.** Once those 371 had been joined, every anonymous `mmap` of 1 MiB, and the far break, failed for good. What was left was the general arena's, into which only `malloc` spills.
+- **The addresses had two owners.** The heap's idea of its range is fixed at the start. A mapping that a hint had put there could not be protected, and `munmap` returned 0 and left it.
+
+Nor did the reproducer pass: the general arena has half of the range from the start, and the cache's tables 0.8 GiB, so 1.6 GiB of stacks cannot fit under 2 GiB.
+A floor of a quarter would halve the gain, and still refuse larger mappings. A whole cure must map the end again when it is wanted, and give the heap and the cache one record of the range. That was not built.
+The test `mappings_still_work_once_the_threads_that_filled_a_limit_have_ended` guards against the first.

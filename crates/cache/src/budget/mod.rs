@@ -115,8 +115,6 @@ pub(crate) struct Budget {
     committed_bytes: AtomicUsize,
     /// A line has had to give up its memory.
     was_short: AtomicBool,
-    /// Of the far addresses. It falls if some are [given up](crate::space::AddressSpace::give_up_addresses).
-    pub far_end: AtomicUsize,
     config: &'static Config,
     footprint: Footprint,
     pub grants: Box<Grants>,
@@ -159,7 +157,6 @@ impl Budget {
             region,
             committed_bytes: AtomicUsize::new(0),
             was_short: AtomicBool::new(false),
-            far_end: AtomicUsize::new(config.addresses.end),
             config,
             footprint: Footprint::default(),
             grants: Box::default(),
@@ -168,7 +165,7 @@ impl Budget {
     }
 
     pub fn far_addresses(&self) -> Range<usize> {
-        self.config.addresses.start..self.far_end.load(SeqCst)
+        self.config.addresses.clone()
     }
 
     /// The addresses of all frames.

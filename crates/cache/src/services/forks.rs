@@ -189,9 +189,10 @@ impl Forks {
         let all = (0..if knows_protections { 0 } else { FAR_LINES }).map(LineId::new);
         let lines = all.chain(self.lines.recorded().take_while(|_| knows_protections));
         let unsaved = lines.filter(|id| !is_saved(id) || restrictions.is_ceded(*id));
-        let (mut start, far) = (FAR_RANGE.start, self.lines.budget.far_addresses());
+        let mut start = FAR_RANGE.start;
         for gap in unsaved.map(LineId::range).chain(std::iter::once(FAR_RANGE.end..FAR_RANGE.end)) {
-            let run = crate::address::overlap(&(std::mem::replace(&mut start, gap.end)..gap.start), &far);
+            let run =
+                crate::address::overlap(&(std::mem::replace(&mut start, gap.end)..gap.start), &self.config.addresses);
             if !run.is_empty() {
                 visit(run);
             }

@@ -157,22 +157,6 @@ impl AddressSpace {
         addresses(&(self.untouched.load(std::sync::atomic::Ordering::SeqCst) + 1..crate::address::FAR_LINES))
     }
 
-    /// Unmaps the last `bytes` of the far addresses for good, if no object has ever had them. Under a hard limit that makes room for other mappings.
-    pub fn give_up_addresses(&self, bytes: usize) -> bool {
-        let (_layout, mut space) = self.lock();
-        let far = self.budget.far_addresses();
-        let kept = lines_touched(&far).start..lines_touched(&far).end.saturating_sub(bytes.div_ceil(LINE_BYTES));
-        if !space.gaps.cut_off(kept.end) {
-            return false;
-        }
-        let (end, mut strays) = (addresses(&kept).end, self.strays.lock());
-        strays.retain(|line| line.start() < end);
-        self.budget.far_end.store(end, std::sync::atomic::Ordering::SeqCst);
-        // SAFETY: no object has them, or can get them.
-        drop(unsafe { sys::Region::reclaim(end..far.end) });
-        true
-    }
-
     /// Makes an object with nothing committed: an arena.
     pub fn create(&self, spec: ObjectSpec) -> Result<Object, AllocError> {
         self.create_at(None, spec)
@@ -358,7 +342,7 @@ impl AddressSpace {
     /// Lets a read of an uncommitted address see zeros. Look-ahead may stray there.
     pub(crate) fn map_stray(&self, id: LineId, page: usize) {
         let mut strays = self.strays.lock();
-        if self.table.object_at(id.start()).is_some() || id.start() >= self.budget.far_addresses().end {
+        if self.table.object_at(id.start()).is_some() {
             return;
         }
         if !strays.contains(&id) {

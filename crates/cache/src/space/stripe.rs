@@ -108,15 +108,6 @@ impl Gaps {
         is_free
     }
 
-    /// Makes `end` the end of all lines, unless any near it or beyond has ever been taken.
-    pub fn cut_off(&mut self, end: usize) -> bool {
-        let is_untouched = self.untouched.load(SeqCst) < end;
-        if is_untouched {
-            self.free.remove(end - 1..usize::MAX);
-        }
-        is_untouched
-    }
-
     pub fn give_back(&mut self, run: Range<usize>) {
         if !run.is_empty() {
             self.free.insert(run);

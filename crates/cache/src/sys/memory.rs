@@ -72,14 +72,6 @@ impl Region {
         Ok(region)
     }
 
-    /// Takes back some that have been [leaked](Self::leak).
-    ///
-    /// # Safety
-    /// Nothing uses them any more.
-    pub unsafe fn reclaim(range: Range<usize>) -> Self {
-        Self(range)
-    }
-
     /// Keeps the addresses for the life of the process.
     pub fn leak(self) -> Range<usize> {
         std::mem::ManuallyDrop::new(self).range()

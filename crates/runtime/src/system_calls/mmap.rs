@@ -137,7 +137,7 @@ pub(crate) unsafe extern "C" fn mmap_for(
     }
     let is_data = protection & libc::PROT_WRITE != 0 && flags & libc::MAP_SHARED == 0;
     let adds_much = bytes >= MIN_FAR_BYTES && flags & libc::MAP_FIXED == 0 && caller.is_program();
-    if adds_much && !thread.is_inside() && !headroom::make_for(bytes, is_data) {
+    if adds_much && !thread.is_inside() && !headroom::allows(bytes, is_data) {
         return returned(Err(libc::ENOMEM));
     }
     let is_much = caller.is_program() && maps_much(&call);

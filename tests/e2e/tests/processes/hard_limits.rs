@@ -88,22 +88,19 @@ fn a_step_that_starts_its_threads_first_has_far_memory_under_a_hard_limit() {
 }
 
 #[test]
-fn a_mapped_file_and_threads_get_the_addresses_that_the_far_heap_has_never_used() {
-    let script = "import mmap, os, tempfile, threading
-heap = bytearray(b'7') * (160 << 20)
-file, stop = tempfile.TemporaryFile(), threading.Event()
-file.truncate(2 << 30)
-view = mmap.mmap(file.fileno(), 0)
-threads = [threading.Thread(target=stop.wait) for _ in range(100)]
-for thread in threads: thread.start()
-more = bytearray(b'8') * (100 << 20)
-child = os.fork()
-is_right = heap.count(b'7') == len(heap) and more.count(b'8') == len(more) and view[-1] == 0
-if not child: os._exit(not is_right)
-stop.set()
-print(is_right, os.wait()[1])";
-    let (cluster, limit) = (Cluster::start(3, "384MiB"), "ulimit -Ss 8192; ulimit -v 10000000");
-    assert_eq!(job(&cluster, limit, "python3").args(["-c", script]).success(), "True 0\n");
+fn mappings_still_work_once_the_threads_that_filled_a_limit_have_ended() {
+    let script = "import mmap, threading
+heap, stop, threads = bytearray(b'7') * (96 << 20), threading.Event(), []
+try:
+    while True:
+        thread = threading.Thread(target=stop.wait)
+        thread.start()
+        threads.append(thread)
+except RuntimeError: stop.set()
+for thread in threads: thread.join()
+print(mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE)[-1])";
+    let (cluster, limit) = (Cluster::start(3, "384MiB"), "ulimit -Ss 8192; ulimit -v 8000000");
+    assert_eq!(job(&cluster, limit, "python3").args(["-c", script]).success(), "0\n");
 }
 
 #[test]

@@ -168,7 +168,7 @@ pub(crate) unsafe fn create_thread(
         }
         match result {
             Some(error) => error,
-            None if !headroom::make_for(if is_given { 0 } else { bytes }, true) => libc::EAGAIN,
+            None if !headroom::allows(if is_given { 0 } else { bytes }, true) => libc::EAGAIN,
             None if is_given => create(attributes),
             None => room::start_thread(bytes, 0, routine, argument, |routine, argument| {
                 create_with(attributes, routine, argument)
@@ -188,7 +188,7 @@ unsafe extern "C" fn thrd_create(thread: *mut pthread_t, routine: Routine, argum
         let (mut attributes, mut bytes) = (std::mem::zeroed(), 0);
         libc::pthread_attr_init(&raw mut attributes);
         libc::pthread_attr_getstacksize(&raw const attributes, &raw mut bytes);
-        if !headroom::make_for(bytes, true) {
+        if !headroom::allows(bytes, true) {
             return REFUSED;
         }
         room::start_thread(bytes, 0, routine, argument, |routine, argument| {
