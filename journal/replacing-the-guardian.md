@@ -35,7 +35,7 @@ So the two share [a page](../crates/supervisor/src/guardian/occupation.rs) with 
 | A brief child every 20 ms | 9 | 1 |
 | `orphan-dies-with-its-guardian`, which kills it just after the fork | 20 | 0 |
 
-- **A new child is noted before it is answered,** or it could outrun the notes. The successor cannot know whether that answer went, so it sends one that a running child never reads.
+- **A new child is noted before it is answered,** if the notes have only one part, or it could outrun them. The successor cannot know whether that answer went, so it sends one that a running child never reads.
   The answer's three messages go in one system call. Otherwise a child could run on without its parked userfaultfd, and read zeros once all helpers were killed.
 - **Whole notes, not a log.** A log of the messages would have to repeat what the guardian has decided between them, and the parent must not hear twice that a snapshot is released.
   Whole notes take time in proportion to the heap, so each is followed by a pause twenty times as long, and of at least 10 ms. A quiet guardian may be 100 ms ahead of that.
@@ -50,9 +50,10 @@ So the two share [a page](../crates/supervisor/src/guardian/occupation.rs) with 
 The job still ends with 75 if its guardian serves children, and is killed:
 
 - during a fork, a sync or a wait for room, or in the pause after a burst of changes, as while workers adopt many lines;
+- before the last [part of its notes](bugs/guardians-notes-use-up-the-users-descriptors-in-flight.md) has gone;
 - with notes of over 320 files, which is 80 to 100 children, or of over a sixteenth of the hard limit on open files;
 - while it holds rescued snapshots in its own memory;
-- after the agent that started it, or after a change that a stopped agent has not taken in.
+- after the agent that started it, or after a change that a stopped agent has not taken in. `orphan-dies-with-its-guardian` now kills that agent first, as its first form had come to pass.
 
 ## What was tried before: a standby
 

@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use farside_shelter::passing;
 use farside_wire::{StoredLine, control};
+use rustix::event::Timespec;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, UCred};
 use rustix::process::{Pid, Uid};
@@ -111,10 +112,26 @@ pub fn pair() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(pair)
 }
 
+/// The kernel refuses a file while its user has too many in sockets, which would end the job. Some are there only for a moment, as a
+/// guardian's notes are.
+fn send_patiently(socket: impl AsFd, bytes: &[u8], file: Option<BorrowedFd>) -> io::Result<()> {
+    const TRIES: u32 = 200;
+    const PAUSE: Timespec = Timespec { tv_sec: 0, tv_nsec: 10_000_000 };
+    for _ in 1..TRIES {
+        match passing::send_message(&socket, bytes, file) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::TOOMANYREFS) => {
+                let _ = rustix::event::poll(&mut [], Some(&PAUSE));
+            }
+            sent => return sent,
+        }
+    }
+    passing::send_message(socket, bytes, file)
+}
+
 impl Report {
     /// It waits while the socket is full.
     pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
-        passing::send_message(socket, &control::encode(self), file)
+        send_patiently(socket, &control::encode(self), file)
     }
 
     /// Like [`Message::receive`]. The `buffer` has [`MAX_REPORT_BYTES`].
@@ -127,7 +144,7 @@ impl Report {
 impl Message {
     /// Sends it, with a copy of `file`.
     pub fn send(&self, socket: impl AsFd, file: Option<BorrowedFd>) -> io::Result<()> {
-        passing::send_message(socket, self.bytes().as_flattened(), file)
+        send_patiently(socket, self.bytes().as_flattened(), file)
     }
 
     /// Sends each with its file, in one system call. Returns how many have gone.

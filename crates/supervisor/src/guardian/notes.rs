@@ -32,10 +32,10 @@ use super::userfault::Userfault;
 use super::window::Window;
 use super::{Descendant, Guardian, PARKED_DIVISOR, PAUSE_FACTOR, Shared, Source, TICK};
 
-/// Each child has three or four. The user's other files in sockets must still fit under the usual soft limit, of 1,024.
+/// Each child has three or four, and the agent keeps them all open.
 const MAX_FILES: u16 = 320;
-/// A message with a file takes less of its socket's buffer than this.
-const MESSAGE_BYTES: usize = 1 << 10;
+/// The most that are on their way at once. All the files in a user's sockets count against the soft limit of each of its processes.
+const PART_FILES: u64 = 16;
 /// Notes are followed by a pause, but a guardian that has been quiet may be so far ahead of those.
 const BURST: Duration = Duration::from_millis(100);
 
@@ -76,17 +76,18 @@ pub(super) struct Outbox {
     socket: OwnedFd,
     /// What the latest notes answer.
     noted: Need,
+    /// For the next file of a bundle that has gone in part.
+    next: Option<Label>,
     due: Instant,
 }
 
 impl Outbox {
     pub fn new(socket: OwnedFd) -> io::Result<Self> {
         rustix::io::ioctl_fionbio(&socket, true)?;
-        rustix::net::sockopt::set_socket_send_buffer_size(&socket, usize::from(MAX_FILES) * MESSAGE_BYTES)?;
-        Ok(Self { socket, noted: Need::Nothing, due: Instant::now() })
+        Ok(Self { socket, noted: Need::Nothing, next: None, due: Instant::now() })
     }
 
-    /// Whether the next notes may go. Only one bundle waits for an agent that is stopped.
+    /// Whether the next notes may go. Only one part waits for an agent that is stopped.
     fn is_ready(&self) -> bool {
         let mut unread_bytes = 0;
         // SAFETY: the kernel fills in that number.
@@ -140,10 +141,12 @@ impl Guardian {
         self.note_end_of_rescues();
         let began = Instant::now();
         // If that fails, only the next change brings another try.
-        let _ = self.send_notes(version, waiting);
-        self.outbox.noted = need;
+        self.outbox.next = self.send_notes(version, waiting).ok().filter(|next| next.index < next.count);
+        if self.outbox.next.is_none() {
+            self.outbox.noted = need;
+        }
         self.outbox.due = self.outbox.due.max(began) + TICK.max(PAUSE_FACTOR * began.elapsed());
-        false
+        self.outbox.next.is_some()
     }
 
     /// Not in the middle of a fork or a sync, nor while an answer is owed or some snapshot is only in this process's memory.
@@ -153,7 +156,7 @@ impl Guardian {
             && self.heaps.values().all(|(heap, unborn)| unborn.is_none() && heap.borrow().can_be_noted())
     }
 
-    fn send_notes(&self, version: u64, waiting: Option<u64>) -> io::Result<()> {
+    fn send_notes(&self, version: u64, waiting: Option<u64>) -> io::Result<Label> {
         let snapshots = Distinct::among(self.descendants.values().map(|one| &one.snapshot));
         let windows = Distinct::among(snapshots.all.iter().filter_map(|snapshot| snapshot.window.as_ref()));
         let heaps = Vec::from_iter(self.heaps.values().map(|(heap, _)| heap.borrow()));
@@ -182,22 +185,38 @@ impl Guardian {
                 memory: one.memory.clone(),
             });
         }
-        self.send_bundle(version, &notes, &files)
+        self.send_part(version, &notes, &files)
     }
 
-    fn send_bundle(&self, version: u64, notes: &Notes, files: &[&Kept]) -> io::Result<()> {
+    /// Sends the next files of the bundle, and returns the label for the one after those.
+    fn send_part(&self, version: u64, notes: &Notes, files: &[&Kept]) -> io::Result<Label> {
         let lasting = [self.lifeline.0.as_fd(), self.lifeline.1.as_fd(), self.alarm.as_fd()];
-        let mut label = Label { version, index: 0, count: (1 + lasting.len() + files.len()) as u64 };
+        let count = (1 + lasting.len() + files.len()) as u64;
         let limit = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        if label.count > u64::from(MAX_FILES).min(limit / PARKED_DIVISOR) {
+        if count > u64::from(MAX_FILES).min(limit / PARKED_DIVISOR) {
             return Err(Errno::TOOMANYREFS.into());
         }
-        let mut send = |file: BorrowedFd| label.send(&self.outbox.socket, file).map(|()| label.index += 1);
+        // Within one version files can only go, as a dead parent's socket does. So the same count means the same files.
+        let begun = self.outbox.next.filter(|next| (next.version, next.count) == (version, count));
+        let first = begun.map_or(0, |next| next.index);
+        let part = first..count.min(first + PART_FILES);
+        let mut label = Label { version, index: 0, count };
+        let mut send = |file: BorrowedFd| -> io::Result<()> {
+            if part.contains(&label.index) {
+                label.send(&self.outbox.socket, file)?;
+            }
+            label.index += 1;
+            Ok(())
+        };
         lasting.into_iter().try_for_each(&mut send)?;
         files.iter().try_for_each(|file| file.with(&mut send)?)?;
-        let mut text = File::from(rustix::fs::memfd_create(format!("farside-notes-{version}"), MemfdFlags::CLOEXEC)?);
-        text.write_all(&control::encode(notes))?;
-        send(text.as_fd())
+        if part.end == count {
+            let name = format!("farside-notes-{version}");
+            let mut text = File::from(rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?);
+            text.write_all(&control::encode(notes))?;
+            send(text.as_fd())?;
+        }
+        Ok(Label { version, index: part.end, count })
     }
 
     /// Goes on where a dead guardian has left off, from the files of its last `bundle`.

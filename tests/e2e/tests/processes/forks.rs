@@ -218,6 +218,29 @@ fn a_child_that_has_no_room_for_our_threads_stays_local() {
 }
 
 #[test]
+fn a_fork_waits_while_its_user_briefly_has_too_many_files_in_sockets() {
+    if !is_root() {
+        return skip("only root can become a user of the test's own");
+    }
+    let script = "import errno, os, socket, subprocess
+table, (near, far) = bytearray(b'7') * (96 << 20), socket.socketpair()
+holder = subprocess.Popen(['sh', '-c', 'read line; exec sleep 0.2'], stdin=subprocess.PIPE, pass_fds=[far.fileno()])
+far.close()
+try:
+    while True: socket.send_fds(near, [b'x'], [1] * 200)
+except OSError as error: assert error.errno == errno.ETOOMANYREFS
+holder.stdin.close()
+child = os.fork()
+if not child: os._exit(table.count(b'7') != len(table))
+print(os.waitpid(child, 0)[1])";
+    let cluster = Cluster::start(3, "256MiB");
+    let (mut job, rights) = (cluster.command("prlimit"), "+sys_ptrace,+dac_override");
+    job.args(["--nofile=1024", "setpriv"]).arg(format!("--reuid={}", (9 << 24) + std::process::id()));
+    job.args(["--inh-caps", rights, "--ambient-caps", rights, "farside", "run", "--local-memory=64MiB"]);
+    assert_eq!(job.args(["python3", "-c", script]).success(), "0\n");
+}
+
+#[test]
 fn a_fork_may_write_its_childs_id_to_far_memory() {
     let (cluster, program) = (Cluster::start(3, "384MiB"), Program::compile("workers/far_child_id.c", &[]));
     assert_eq!(cluster.run(&["--local-memory=48MiB"], program.stock).success(), "0 wrong\n");

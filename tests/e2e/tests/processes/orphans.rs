@@ -45,8 +45,8 @@ impl Family {
         self.processes().into_iter().find(|&id| is_named(id, name)).unwrap()
     }
 
-    /// Kills the guardian at a moment when its agent has notes of all that it knows, and waits for the next.
-    fn kill_guardian(&self) {
+    /// Kills the guardian at a moment when its agent has notes of all that it knows, and returns its id.
+    fn kill_guardian_without_waiting(&self) -> u32 {
         let (guardian, agent) = (self.process("guardian"), self.process("agent"));
         let state = || std::fs::read_to_string(format!("/proc/{guardian}/stat")).unwrap_or_default();
         wait_until("the guardian's notes", || {
@@ -56,6 +56,12 @@ impl Family {
             signal(guardian, if is_noted { Signal::KILL } else { Signal::CONT });
             is_noted
         });
+        guardian
+    }
+
+    /// Likewise, but it waits for the next.
+    fn kill_guardian(&self) {
+        let guardian = self.kill_guardian_without_waiting();
         wait_until("another guardian", || {
             self.processes().iter().any(|&id| id != guardian && is_named(id, "guardian"))
         });
@@ -85,15 +91,20 @@ fn is_named(process: u32, name: &str) -> bool {
     std::fs::read_to_string(format!("/proc/{process}/cmdline")).is_ok_and(|it| it.ends_with(&format!("\0{name}\0")))
 }
 
-/// It reads the agent's copy of the guardian's `Occupation`.
+fn memory_file(process: u32, name: &str) -> Option<std::path::PathBuf> {
+    let paths = std::fs::read_dir(format!("/proc/{process}/fd")).unwrap().flatten().map(|file| file.path());
+    paths.into_iter().find(|path| path.read_link().is_ok_and(|it| *it == *format!("/memfd:{name} (deleted)")))
+}
+
+/// The agent's copy of the guardian's `Occupation`.
+fn occupation(agent: u32) -> Vec<u8> {
+    std::fs::read(memory_file(agent, "farside-occupation").unwrap()).unwrap()
+}
+
 fn has_current_notes(agent: u32) -> bool {
-    let find = |name: &str| {
-        let paths = std::fs::read_dir(format!("/proc/{agent}/fd")).unwrap().flatten().map(|file| file.path());
-        paths.into_iter().find(|path| path.read_link().is_ok_and(|it| *it == *format!("/memfd:{name} (deleted)")))
-    };
-    let bytes = std::fs::read(find("farside-occupation").unwrap()).unwrap();
+    let bytes = occupation(agent);
     let (version, is_occupied) = (u64::from_ne_bytes(bytes[..8].try_into().unwrap()), bytes[8] != 0);
-    bytes[12..16] == [0; 4] && (!is_occupied || find(&format!("farside-notes-{version}")).is_some())
+    bytes[12..16] == [0; 4] && (!is_occupied || memory_file(agent, &format!("farside-notes-{version}")).is_some())
 }
 
 fn outlives_any_fate(script: &str) {
@@ -287,10 +298,58 @@ fn a_guardian_that_is_killed_while_it_serves_no_child_is_replaced() {
     let mut family = Family { job: job.env("MARK", mark.path()).start(), mark };
     assert_eq!(family.line(0), RIGHT);
     for _ in 0..3 {
-        family.kill_guardian();
-        assert_eq!(family.ask("fork"), RIGHT, "{}", family.job.stderr());
+        let agent = family.process("agent");
+        wait_until("the guardian to serve no child", || occupation(agent)[8] == 0);
+        // No successor comes while the agent is stopped.
+        signal(agent, Signal::STOP);
+        family.kill_guardian_without_waiting();
+        let index = family.job.stdout().lines().count();
+        family.job.send_line("fork");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        signal(agent, Signal::CONT);
+        assert_eq!(family.line(index), RIGHT, "{}", family.job.stderr());
     }
     family.finish().success();
+}
+
+#[test]
+fn the_notes_of_a_large_pool_keep_few_files_in_sockets_and_still_serve_a_successor() {
+    let script = "import os, sys
+table, (gate, opener) = bytearray(b'7') * (96 << 20), os.pipe()
+for count in (40, 1):
+    for number in range(count):
+        if not os.fork():
+            os.close(opener)
+            os.read(gate, 1)
+            os._exit(table.count(b'7', number << 20, (number + 1) << 20) != 1 << 20)
+    print('forked', flush=True)
+    input()
+os.close(opener)
+print(sum(os.wait()[1] != 0 for _ in range(41)), 'wrong')";
+    let (cluster, mark) = (Cluster::start(3, "384MiB"), scratch());
+    let mut job = cluster.run(&["--local-memory=64MiB"], "python3");
+    let mut family = Family { job: job.args(["-c", script]).env("MARK", mark.path()).start(), mark };
+    assert_eq!(family.line(0), "forked\n");
+    let agent = family.process("agent");
+    wait_until("the guardian's notes", || has_current_notes(agent));
+    signal(agent, Signal::STOP);
+    assert_eq!(family.ask(""), "forked\n");
+    wait_until("the next notes", || files_in_sockets(agent) > 0);
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    let waiting = files_in_sockets(agent);
+    signal(agent, Signal::CONT);
+    assert!(waiting <= 16, "{waiting}");
+    family.kill_guardian();
+    assert_eq!(family.ask(""), RIGHT, "{}", family.job.stderr());
+    family.finish().success();
+}
+
+/// The most that wait in any one of a process's sockets.
+fn files_in_sockets(process: u32) -> usize {
+    let files = std::fs::read_dir(format!("/proc/{process}/fdinfo")).unwrap().flatten();
+    let texts = files.filter_map(|file| std::fs::read_to_string(file.path()).ok());
+    let count = |text: String| text.lines().find_map(|line| line.strip_prefix("scm_fds:")?.trim().parse().ok());
+    texts.filter_map(count).max().unwrap_or(0)
 }
 
 /// One may end because another has.
