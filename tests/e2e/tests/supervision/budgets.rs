@@ -124,6 +124,12 @@ fn a_pool_that_keeps_reading_a_part_of_its_parents_heap_holds_that_once() {
 }
 
 #[test]
+fn a_sleeping_reader_leaves_its_parent_a_table_that_fits() {
+    let (cluster, program) = (Cluster::start(4, "400MiB"), Program::compile("workers/sleeping_reader.c", &[]).stock);
+    assert_eq!(cluster.run(&["--local-memory=320MiB"], program).success(), "it fits\n");
+}
+
+#[test]
 fn children_that_have_reread_much_and_now_sleep_give_that_up() {
     let mut holder = Holder::start(&["--local-memory=288MiB"]);
     holder.hold("table 400");

@@ -115,12 +115,11 @@ impl Tree {
     /// Leaves `spare_bytes` to nobody. A process that has no share yet waits for one, and gets it only if it `may_grow`.
     fn set_shares(&mut self, mut spare_bytes: u64, may_grow: bool) {
         let (mut others_bytes, mut local_bytes) = if self.settings.has_far_children {
-            // A window may take only the room that has become free, and children are measured later than their parent evicts.
-            let inherited_bytes = self.job_state.windows.inherited_bytes.load(SeqCst);
-            (self.locals.unwindowed_bytes().max(inherited_bytes), self.locals.further_bytes())
+            (self.locals.unwindowed_bytes(), self.locals.further_bytes())
         } else {
             (0, 0)
         };
+        let unseen_bytes = self.job_state.windows.inherited_bytes.load(SeqCst).saturating_sub(others_bytes);
         let (mut far, mut claims) = (Vec::new(), Vec::new());
         let new_bytes = self.new_steps.bytes(&self.locals);
         others_bytes += new_bytes;
@@ -165,8 +164,12 @@ impl Tree {
         if window_count > 0 {
             claims.push(self.claim_for_windows(window_count));
         }
-        let shares = divide(self.job_state.budget_bytes(), others_bytes + spare_bytes, repeated_bytes, &claims);
-        windows.share_bytes.store(shares.get(far.len()).map_or(0, |bytes| bytes / window_count), SeqCst);
+        let budget_bytes = self.job_state.budget_bytes();
+        let beside = |bytes| divide(budget_bytes, others_bytes + spare_bytes + bytes, repeated_bytes, &claims);
+        // A window may take only the room that has become free, and children are measured later than their parent evicts.
+        // The parent is spared that caution: it would evict pages that it shares, which frees nothing.
+        let (shares, cautious_shares) = (beside(0), beside(unseen_bytes));
+        windows.share_bytes.store(cautious_shares.get(far.len()).map_or(0, |bytes| bytes / window_count), SeqCst);
         far.iter()
             .zip(shares)
             .filter(|(slot, _)| may_grow || slot.share_bytes.load(SeqCst) > 0)
