@@ -15,7 +15,7 @@
 | Only leave those mappings out | It serves UCX as it is installed, but not a hook that was built with Farside's compilers |
 | Start the local heap for every profile | It is simpler. But its addresses would count against a limit that a plain program sets for itself |
 
-**What is left:** a test from outside found that a tuned hook still hangs the tuning when a thread starts under a soft `ulimit -v`, however high. Without a limit it passed eight times of eight. That is `tests/bugs/tuning-hangs-when-a-new-thread-meets-a-hook`. The profiler's own first block in that thread makes glibc map an arena, and the hook enters the profiler again while it holds its list of idle threads.
+**What is left:** a test from outside found that a tuned hook still hangs the tuning when a thread starts under a soft `ulimit -v`, however high. Without a limit it passed nine times of nine. That is `tests/bugs/tuning-hangs-when-a-new-thread-meets-a-hook`. The profiler's own first block in that thread makes glibc map an arena, and the hook enters the profiler again while it holds its list of idle threads.
 To drop that lock first would mend only one of three such places, as records and contexts are also allocated under locks. The whole cure is a heap of the profiler's own that also works under such a limit. That was not built.
 
 And by reading: glibc frees a thread's cached blocks at its end without passing the runtime. A tuned hook that first needs memory just then, or while another thread of the profiler waits for the same heap, could still hang.
