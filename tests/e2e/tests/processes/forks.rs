@@ -224,7 +224,9 @@ fn a_fork_waits_while_its_user_briefly_has_too_many_files_in_sockets() {
     }
     let script = "import errno, os, socket, subprocess
 table, (near, far) = bytearray(b'7') * (96 << 20), socket.socketpair()
-holder = subprocess.Popen(['sh', '-c', 'read line; exec sleep 0.2'], stdin=subprocess.PIPE, pass_fds=[far.fileno()])
+holding = f'import os, time; os.write(1, b\".\"); os.read(0, 1); time.sleep(0.2); os.close({far.fileno()})'
+holder = subprocess.Popen(['python3', '-c', holding], stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[far.fileno()])
+holder.stdout.read(1)
 far.close()
 try:
     while True: socket.send_fds(near, [b'x'], [1] * 200)

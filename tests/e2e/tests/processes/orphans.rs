@@ -314,7 +314,7 @@ fn a_guardian_that_is_killed_while_it_serves_no_child_is_replaced() {
 
 #[test]
 fn the_notes_of_a_large_pool_keep_few_files_in_sockets_and_still_serve_a_successor() {
-    let script = "import os, sys
+    let script = "import os
 table, (gate, opener) = bytearray(b'7') * (96 << 20), os.pipe()
 for count in (40, 1):
     for number in range(count):
@@ -322,10 +322,10 @@ for count in (40, 1):
             os.close(opener)
             os.read(gate, 1)
             os._exit(table.count(b'7', number << 20, (number + 1) << 20) != 1 << 20)
-    print('forked', flush=True)
+    os.write(1, b'forked\\n')
     input()
 os.close(opener)
-print(sum(os.wait()[1] != 0 for _ in range(41)), 'wrong')";
+os.write(1, b'%d wrong\\n' % sum(os.wait()[1] != 0 for _ in range(41)))";
     let (cluster, mark) = (Cluster::start(3, "384MiB"), scratch());
     let mut job = cluster.run(&["--local-memory=64MiB"], "python3");
     let mut family = Family { job: job.args(["-c", script]).env("MARK", mark.path()).start(), mark };
