@@ -7,6 +7,7 @@
 - **Cause:** the kernel counts the files in all of a user's sockets against the sender's soft limit. Each child has two parked, and each guardian added up to 320 at a fork. We had thought of one job only. Root is exempt, so no test saw it.
 - **Fix:** notes go [in parts of 16 files](../../crates/supervisor/src/guardian/notes.rs), each only once the agent has taken the last. And a file that the kernel refuses at a fork is [offered again for two seconds](../../crates/launch/src/forks.rs), so a part on its way ends no job, whatever the hard limit is.
 - **Tests:** `the_notes_of_a_large_pool_keep_few_files_in_sockets…` and `a_fork_waits_while_its_user_briefly_has_too_many_files_in_sockets`; both seen to fail without the fix.
+- **A slip in the first fix,** found by reading: the heaps were listed in the order of a hash map, which a new heap could change between two parts. A successor could then have mixed up two parents' sockets. They are now sorted. It was never seen, and has no test.
 - **Cost:** with more than three or four children, notes are current later, by about 10 ms for each further part. A guardian that is killed meanwhile is not replaced. A user who stays over the limit has its job ended two seconds later.
 - **What is left:** a program's own `SCM_RIGHTS` can be refused if its user is within 16 files of the limit for each job that is just sending a part. A step that starts just then stays local. A stopped agent leaves its part there until it goes on.
 

@@ -159,7 +159,9 @@ impl Guardian {
     fn send_notes(&self, version: u64, waiting: Option<u64>) -> io::Result<Label> {
         let snapshots = Distinct::among(self.descendants.values().map(|one| &one.snapshot));
         let windows = Distinct::among(snapshots.all.iter().filter_map(|snapshot| snapshot.window.as_ref()));
-        let heaps = Vec::from_iter(self.heaps.values().map(|(heap, _)| heap.borrow()));
+        let mut heaps = Vec::from_iter(self.heaps.values().map(|(heap, _)| heap.borrow()));
+        // A new heap is no change of version, but may reorder the map between two parts of a bundle.
+        heaps.sort_unstable_by_key(|heap| heap.number);
         let (mut notes, mut files) = (Notes::default(), Vec::new());
         // The agent has the sockets of the others, and there is no more to know of them.
         for heap in heaps.iter().filter(|heap| heap.has_snapshots()) {
