@@ -260,9 +260,20 @@ impl Cluster {
 
     /// The agents of its jobs.
     pub fn agents(&self) -> Vec<u32> {
-        let is_agent =
-            |pid: &u32| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(b"\0agent\0"));
-        processes_with(self.secret_file().to_str().unwrap()).into_iter().filter(is_agent).collect()
+        self.helpers("agent")
+    }
+
+    /// The gatekeepers of its jobs.
+    pub fn gatekeepers(&self) -> Vec<u32> {
+        self.helpers("gatekeeper")
+    }
+
+    fn helpers(&self, name: &str) -> Vec<u32> {
+        let ending = format!("\0{name}\0");
+        let has_the_name = |pid: &u32| {
+            std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| line.ends_with(ending.as_bytes()))
+        };
+        processes_with(self.secret_file().to_str().unwrap()).into_iter().filter(has_the_name).collect()
     }
 
     /// Stops a lender with `SIGTERM`, and returns its exit status.

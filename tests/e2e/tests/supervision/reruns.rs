@@ -17,6 +17,11 @@ fn script(cluster: &Cluster, options: &[&str]) -> Running {
     job
 }
 
+/// One that has outlived its agent calls the lenders as it ends, so any that has joined by then may know the job.
+fn await_the_gatekeepers_end(cluster: &Cluster) {
+    wait_until("the gatekeeper's end", || cluster.gatekeepers().is_empty());
+}
+
 /// Stops the only job and its agent, until its lease has lapsed. The result continues them.
 fn suspend(cluster: &Cluster, job: &Running) -> impl FnOnce() + use<> {
     let (processes, directory) = ([job.pid(), cluster.agents()[0]], cluster.directory());
@@ -395,6 +400,7 @@ fn a_rerun_waits_for_the_silent_witnesses_of_an_unlisted_job_although_etcd_has_l
     (0..2).for_each(|lender| cluster.kill(lender));
     signal(agent, Signal::KILL);
     drop(old);
+    await_the_gatekeepers_end(&cluster);
     (0..2).for_each(|_| _ = cluster.add_lender());
     wait_until("status to drop it", || cluster.status().jobs.is_empty());
     cluster.wipe_etcd();
@@ -455,6 +461,7 @@ fn a_dead_job_that_no_lender_knows_leaves_its_owners_quota() {
     (0..2).for_each(|lender| cluster.kill(lender));
     signal(cluster.agents()[0], Signal::KILL);
     drop(old);
+    await_the_gatekeepers_end(&cluster);
     (0..2).for_each(|lender| cluster.restart(lender));
     script(&cluster, &options).finish().success();
 }
