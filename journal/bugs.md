@@ -80,6 +80,7 @@ Mended, wholly or in part:
 - [A restore of etcd from before a rolling restart enlarged running jobs' holds](bugs/restored-backup-enlarges-reservations.md)
 - [A running job gave up parting its copies for good](bugs/parting-is-given-up-for-good.md)
 - [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
+- [A sleeping reader made its parent page a table that fits](bugs/sleeping-reader-makes-its-parents-table-page.md)
 - [A slow Python job blames the line at which another thread sleeps](bugs/slow-line-is-a-sleeping-threads.md)
 - [A small `RUST_MIN_STACK` killed the job's agent](bugs/rust-min-stack-kills-the-agent.md)
 - [A step or worker that began during a restart of several lenders was refused at once](bugs/new-step-is-refused-while-lenders-restart.md)
@@ -89,6 +90,7 @@ Mended, wholly or in part:
 - [A suspended job that had been forgotten blocked every rerun](bugs/forgotten-suspended-job-blocks-every-rerun.md)
 - [A suspended job's finding kept a sound lender out of use for good](bugs/suspended-job-keeps-a-lender-slow-for-good.md)
 - [A suspended profiler was killed, though it waited for nothing](bugs/suspended-profiler-is-killed.md)
+- [A test of reruns hung, as its new lenders had heard of the dead job](bugs/late-gatekeeper-introduces-a-dead-job.md)
 - [A tuned group-by sweeps a wide table once for each of its columns](bugs/tuned-group-by-sweeps-once-for-each-column.md)
 - [A tuned loop keeps its buffers after `farside budget` has lowered the budget](bugs/lowered-budget-leaves-a-tuned-loop-its-buffers.md)
 - [A tuned loop that read into a far record by `sscanf` was slower than an untuned one](bugs/sscanf-into-a-far-record-crawls.md)
@@ -116,6 +118,7 @@ Mended, wholly or in part:
 - [An allocation was refused while copies were moving to make room for it](bugs/allocation-refused-while-room-is-made.md)
 - [An eviction storm on full links collapsed](bugs/write-storm-on-full-links-collapses.md)
 - [An orderly restart of all lenders ended every job that allocated](bugs/restart-of-all-lenders-refuses-an-allocation.md)
+- [An orphaned heap took an unlisted lender for a host of its own](bugs/orphans-copies-share-an-unlisted-lenders-host.md)
 - [An outage of 14 s ended a job that was waiting for a second host](bugs/short-outage-ends-a-job-that-waits-for-a-second-host.md)
 - [An upgrade waited for ever for a dead job's copies](bugs/upgrade-waits-for-a-dead-jobs-copies.md)
 - [Another server at a dead agent's port kept the job alive](bugs/server-at-a-dead-agents-port-keeps-the-job-alive.md)
@@ -154,6 +157,7 @@ Mended, wholly or in part:
 - [The copies of an orphaned, suspended or cut-off heap stayed in one rack](bugs/silent-heaps-stay-in-one-rack.md)
 - [The differential test failed on crowded cores, with no wrong answer](bugs/differential-test-fails-on-crowded-cores.md)
 - [The end of a standstill continued a job that had been suspended meanwhile](bugs/standstill-wakes-a-suspended-job.md)
+- [The guardian's notes used up their user's descriptors in flight](bugs/guardians-notes-use-up-the-users-descriptors-in-flight.md)
 - [The key exchange was P-384, although SECURITY.md said X25519](bugs/key-exchange-was-not-x25519.md)
 - [The keys of TLS connections stayed in the threads' registers](bugs/tls-keys-stay-in-registers.md)
 - [The last command ignored `FARSIDE_CHILDREN=local`](bugs/last-command-ignores-farside-children-local.md)

@@ -911,3 +911,12 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | The forecast's tests have a larger input and new figures, and two reproducers of advice became tests | As strict or stricter |
 | The child of the new `a_forecasts_link_carries_what_a_forked_child_reads` begins slowly. **It had failed** once, by passing its budget | Its demand on the link is the same. **It no longer meets that [open bug](bugs/reading-child-passes-the-budget.md),** whose reproducer has its first form. No second reader |
 | `only_what_must_move_does` runs alone, and last. **It had failed** once, [on overloaded cores](bugs/late-handler-dirties-a-passed-line.md) | Its counts are the same, but it no longer meets a crowd. No second reader |
+| That child's first form is back, and the rewriting workers have 640 MiB again | Stricter |
+| The expected failure of the resumed lender gives the job two idle seconds, and plays 600 seeds, not 150. Its bound is 2.7% of them, not 5.3% | Accepted: reads are still checked throughout. It would not notice an undoing of the last fix, but the new test of one channel would |
+| `a_cancellation_passes_over_a_namesake…` takes its backup without the mark of an outage | Stricter: that mark made every command wait |
+| The reproducers of a slow drain, of a `prlimit` after a spawn and of a lower hard limit became tests | As strict, or stricter |
+| Two tests demanded status 75 after a guardian's death. They now kill or stop its agent first | As strict for what is still promised. The old case must now succeed. No test shows that stale notes give 75; 309 random kills gave 75 or a right answer |
+| `a_guardian_that_is_killed_while_it_serves_no_child…` waited for the successor, and `orphan-dies-with-its-guardian` no longer showed anything | Both were weaker, and were made strict again |
+| `rereading-pool-exceeds-its-budget` reads different parts, as its old case passes; two unit tests of rereading are rescaled | Fair. The old case is in no test, though a new one has a pool share what it rereads |
+| The new `a_backup_from_before_a_rolling_restart…` | It can pass without checking anything on a slow machine |
+| Two tests of reruns wait for the dead job's gatekeeper before they start new lenders. **One [had hung](bugs/late-gatekeeper-introduces-a-dead-job.md),** once | The demands are the same |
