@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::directory::{Directory, JobRecord, Jobs};
+use crate::directory::{Directory, JobRecord, Jobs, LEASE_TIME};
 use farside_lender::Report;
 use farside_wire::{LenderId, Member, SLAB_UNIT_BYTES, Secret, most_heap_bytes};
 
 use super::shares::{self, Share};
-use super::{Holds, booked_bytes, room_bytes};
+use super::{Holds, LONGEST_SETTLING, booked_bytes, room_bytes};
 use crate::liveness_probe::{self, Presence};
 use crate::{cluster, jobs};
 
@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Between two looks at a list of members that is out of date.
 const OLD_LIST_PAUSE: Duration = Duration::from_millis(500);
+/// A backup's lenders have lost their leases by then. One that is still listed lives, and its address leads elsewhere from here.
+const LONGEST_OLD_LIST: Duration = LEASE_TIME.saturating_mul(2);
 /// The least time for which members and holds stay as they are before each step of a new division. Others' reports are out of date by then.
 const CALM_TIME: Duration = Duration::from_secs(2);
 
@@ -38,7 +40,7 @@ pub fn keep(
     let (mut before, mut pause, mut tried_at) = (Vec::new(), None::<Duration>, Instant::now());
     let first_largest_bytes = held.values().copied().max().unwrap_or(0);
     let have_grown = move |held: &BTreeMap<LenderId, u64>| held.values().any(|&bytes| bytes > first_largest_bytes);
-    let mut changed_at = Instant::now();
+    let (mut changed_at, mut settling_since, mut replaced_since) = (Instant::now(), None, None);
     thread::spawn(move || {
         loop {
             thread::sleep(POLL_INTERVAL);
@@ -62,8 +64,11 @@ pub fn keep(
             let present = registered.as_ref().unwrap_or(&before);
             let reports = cluster::query_all(present.iter(), &secret);
             // A restored etcd lists lenders that have long been replaced, and lacks others. No share is lost, and none is to grow.
-            if registered.is_some() && (cluster::is_any_replaced(&reports) || directory.is_settling().unwrap_or(false))
-            {
+            let is_settling = registered.is_some() && directory.is_settling().unwrap_or(false);
+            let is_any_replaced = registered.is_some() && cluster::is_any_replaced(&reports);
+            let awaits_others = is_recent(is_settling, &mut settling_since, LONGEST_SETTLING);
+            let awaits_lapses = is_recent(is_any_replaced, &mut replaced_since, LONGEST_OLD_LIST);
+            if awaits_others || awaits_lapses {
                 (pause, tried_at) = (Some(OLD_LIST_PAUSE), Instant::now());
                 continue;
             }
@@ -86,6 +91,12 @@ pub fn keep(
             tried_at = Instant::now();
         }
     });
+}
+
+/// Whether a sign `shows`, and has done so at every look for less than the `longest` time. `since` remembers the first of those looks.
+fn is_recent(shows: bool, since: &mut Option<Instant>, longest: Duration) -> bool {
+    *since = shows.then(|| since.unwrap_or_else(Instant::now));
+    since.is_some_and(|since| since.elapsed() < longest)
 }
 
 /// Takes one step towards the shares that the job would be given now, if those are smaller. Says whether any lender was asked.

@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::TcpListener;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farside_cluster::directory::{JobRecord, LenderRecord};
 use farside_e2e::{Cluster, Ledger, Proxy, Run, Running, Signal, command, listening, signal, wait_for, wait_until};
@@ -518,4 +518,33 @@ fn a_lenders_stop_timeout_ends_its_last_calls_to_a_paused_etcd() {
     assert_eq!(cluster.stop(0), 0);
     let log = cluster.process(0).stderr();
     assert!(log.contains("until the time was up"), "{log}");
+}
+
+#[test]
+fn a_member_that_keeps_losing_its_connection_does_not_stop_the_upkeep_of_reservations() {
+    let mut cluster = Cluster::start(3, "192MiB");
+    let (proxy, through_proxy) = cluster.etcd_proxy();
+    let mut job = Ledger::start(&cluster, &["--reserve=100MiB"]);
+    job.run(&["check"]);
+    let bystander =
+        cluster.run(&["--local-memory=48MiB", &through_proxy], "sh").args(["-c", "echo started; read line"]).start();
+    wait_until("the bystander", || !bystander.stdout().is_empty());
+    let (directory, mut hung_up_at) = (cluster.directory(), Instant::now());
+    let mut flap = || {
+        if hung_up_at.elapsed() >= Duration::from_secs(1) {
+            proxy.hang_up();
+            hung_up_at = Instant::now();
+        }
+    };
+    wait_until("the mark", || {
+        flap();
+        directory.is_settling().unwrap()
+    });
+
+    let old = cluster.process(0).pid();
+    cluster.restart(0);
+    wait_until("the successor to hold a share", || {
+        flap();
+        cluster.status().lenders.iter().any(|it| it.address == cluster.address(0) && it.pid != old && it.held_bytes > 0)
+    });
 }
