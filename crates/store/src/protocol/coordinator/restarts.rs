@@ -9,7 +9,6 @@
 //! tells every process when one has left.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use farside_wire::control::Command;
@@ -25,8 +24,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Restarts {
-    /// The lenders that have left by the agent's word, each with its address and the time until which it is expected back.
-    departures: BTreeMap<LenderId, (SocketAddr, Duration)>,
+    /// The lenders that have left by the agent's word, each with the time until which it is expected back.
+    departures: BTreeMap<LenderId, (Member, Duration)>,
     /// Those of them whose successors the agent has known for the [`SETTLING_TIME`], although this process may not have.
     succeeded: BTreeSet<LenderId>,
     ask_at: Duration,
@@ -42,10 +41,16 @@ impl Restarts {
     }
 
     /// The lenders that were told to stop, and have lately left. Some may come twice.
-    fn departed<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = (LenderId, SocketAddr)> + 'a {
-        let told = self.departures.iter().filter(|(_, (_, until))| peers.now < *until);
-        let seen = lately_stopped(peers).map(|old| (old.member.id, old.member.address));
-        told.map(|(&id, &(address, _))| (id, address)).chain(seen)
+    fn departed<'a>(&'a self, peers: &'a Peers) -> impl Iterator<Item = &'a Member> {
+        let told = self.departures.values().filter(|(_, until)| peers.now < *until);
+        told.map(|(old, _)| old).chain(lately_stopped(peers).map(|old| &old.member))
+    }
+
+    /// Whether a lender has left, and its host or its address lends again. A successor need not have both.
+    fn seems_replaced(&self, lender: LenderId, peers: &Peers) -> bool {
+        let lending = answering(peers).filter(|new| new.member.capacity_bytes > 0);
+        let is_near = |new: &Member, old: &Member| new.host == old.host || new.address == old.address;
+        self.departed(peers).any(|old| old.id == lender && lending.clone().any(|new| is_near(&new.member, old)))
     }
 
     /// Whether a lender that was told to stop has lately been replaced. Nothing else tells a restart from a stop.
@@ -67,8 +72,8 @@ impl Restarts {
             !new.is_stranger && (peers.now >= new.known_since + SETTLING_TIME || self.succeeded.contains(&old))
         };
         let absent =
-            self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(|new| has_settled(old.0, new)));
-        BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|(id, _)| id)))
+            self.departed(peers).filter(|&old| !successor(old, peers).is_some_and(|new| has_settled(old.id, new)));
+        BTreeSet::from_iter(leaving.map(|lender| lender.member.id).chain(absent.map(|old| old.id)))
     }
 }
 
@@ -82,8 +87,8 @@ pub(super) fn lately_stopped(peers: &Peers) -> impl Iterator<Item = &Lender> {
     stopped(peers).filter(|lender| peers.now < lender.suspected_at + LONGEST_RESTART)
 }
 
-fn successor((id, address): (LenderId, SocketAddr), peers: &Peers) -> Option<&Lender> {
-    answering(peers).find(|new| new.member.address == address && new.member.id != id)
+fn successor<'a>(old: &Member, peers: &'a Peers) -> Option<&'a Lender> {
+    answering(peers).find(|new| new.member.address == old.address && new.member.id != old.id)
 }
 
 fn answering(peers: &Peers) -> impl Iterator<Item = &Lender> + Clone {
@@ -94,7 +99,7 @@ impl Coordinator {
     /// Takes the agent's word that a lender has stopped, and is expected back for the `rest` of its time.
     pub fn handle_departure(&mut self, lender: &Member, rest: Duration) {
         let (now, departures) = (self.peers.now, &mut self.restarts.departures);
-        departures.insert(lender.id, (lender.address, now + rest));
+        departures.insert(lender.id, (lender.clone(), now + rest));
         departures.retain(|_, (_, until)| now < *until);
     }
 
@@ -140,10 +145,11 @@ impl Coordinator {
             return true;
         }
         let expected = self.restarts.expected_lenders(peers);
-        // A job that began during the restart does not know how much the whole cluster holds.
+        // A job that began while several were away does not know how much the whole cluster holds.
         let may_fit = || {
+            let away = Vec::from_iter(expected.iter().filter(|&&lender| !self.restarts.seems_replaced(lender, peers)));
             self.granted_bytes + bytes <= self.shortfall.whole_bytes()
-                || expected.iter().any(|&lender| !self.shortfall.counts(lender, peers))
+                || (away.len() > 1 && away.iter().any(|&&lender| !self.shortfall.counts(lender, peers)))
         };
         match expected.len() {
             0 => false,

@@ -161,9 +161,9 @@ impl Shortfall {
         self.whole_bytes.max(self.supposed_bytes)
     }
 
-    /// Whether that counts this lender. It lacks those that were told to stop before the job began.
+    /// Whether that counts this lender, or did until another took its place. It lacks those that were told to stop before the job began.
     pub fn counts(&self, lender: LenderId, peers: &Peers) -> bool {
-        self.whole.iter().any(|&peer| peers[peer].member.id == lender)
+        self.offers.iter().any(|(&peer, offer)| offer.most_bytes > 0 && peers[peer].member.id == lender)
     }
 
     /// As much of that as other jobs' reservations leave. Their shares are even, so an absent lender held what the others do.

@@ -363,3 +363,62 @@ fn a_restart_of_all_lenders_during_a_repair_takes_turns_for_a_write_or_a_sync_an
         cluster.take_turns_until(Cluster::is_repaired);
     }
 }
+
+#[test]
+fn a_rolling_restart_does_not_put_off_the_refusal_of_what_can_never_fit() {
+    for keeps_addresses in [true, false] {
+        let mut cluster = Cluster::with_a_waiting_job(0, 4, 5);
+        for index in 0..3 {
+            cluster.stop_together(index + 1);
+            let lender = cluster.lenders[index].member.clone();
+            cluster.ask_for(1000);
+            let is_answered = cluster.is_answered_within(Duration::from_secs(2), cluster.now);
+            assert!(is_answered, "it waits for lender {index}, {keeps_addresses}");
+            assert_eq!(cluster.jobs[0].refusals, 1);
+            cluster.run_until("drained", |it| {
+                it.living().all(|(at, its)| at != index || its.complete_copies().count() == 0)
+            });
+            cluster.leave(index);
+            cluster.jobs[0].coordinator.handle_departure(&lender, LONGEST_RESTART);
+            if keeps_addresses {
+                cluster.start_successor(index);
+            } else {
+                cluster.join(lender.host, UNITS);
+            }
+            (0..100).for_each(|_| cluster.step_unchecked());
+        }
+    }
+}
+
+/// Two of four hosts have each lost a lender to a stop, and have `others` at other addresses. The new step has seen none of that.
+fn step_after_two_stops(others: usize) -> Cluster {
+    let mut cluster = Cluster::with_a_waiting_job(0, 4, 0);
+    for index in 0..2 {
+        cluster.leave(index);
+        (0..others).for_each(|_| cluster.join(index.to_string(), UNITS));
+    }
+    cluster.jobs[0].view.change(|tables| tables.outlook = Arc::default());
+    cluster.begin_next_step();
+    for lender in &cluster.lenders[..2] {
+        cluster.jobs[0].coordinator.handle_departure(&lender.member, LONGEST_RESTART);
+    }
+    cluster
+}
+
+#[test]
+fn a_new_step_does_not_wait_for_lenders_that_have_come_back_at_other_addresses() {
+    for have_come_back in [true, false] {
+        let mut cluster = step_after_two_stops(have_come_back.into());
+        cluster.ask_for(1000);
+        assert_eq!(cluster.is_answered_within(LONGEST_RESTART / 2, cluster.now), have_come_back);
+    }
+}
+
+/// An open bug: see journal/bugs/new-job-is-refused-while-lenders-restart.md.
+#[test]
+#[should_panic(expected = "it was refused at once")]
+fn a_new_job_waits_for_lenders_that_have_left_neighbours_on_their_hosts() {
+    let mut cluster = step_after_two_stops(1);
+    cluster.ask_for(55);
+    assert!(!cluster.is_answered_within(LONGEST_RESTART / 2, cluster.now), "it was refused at once");
+}
