@@ -78,6 +78,7 @@ Mended, wholly or in part:
 - [A rerun that waited for a suspended job held up the whole queue](bugs/stuck-rerun-holds-up-every-owners-queue.md)
 - [A rerun waited for ever because of lenders that had left in good order](bugs/rerun-waits-for-ever-for-retired-witnesses.md)
 - [A restore of etcd from before a rolling restart enlarged running jobs' holds](bugs/restored-backup-enlarges-reservations.md)
+- [A rolling restart froze an allocation that could never fit](bugs/rolling-restart-freezes-a-hopeless-allocation.md)
 - [A running job gave up parting its copies for good](bugs/parting-is-given-up-for-good.md)
 - [A setgid step gained no privilege, and nothing said so](bugs/setgid-step-silently-gains-no-privilege.md)
 - [A sleeping reader made its parent page a table that fits](bugs/sleeping-reader-makes-its-parents-table-page.md)
@@ -147,6 +148,7 @@ Mended, wholly or in part:
 - [Once a forked child's parent has gone, the room for its repair does not return](bugs/room-for-repair-does-not-return-beside-an-orphan.md)
 - [Once one of three racks was gone, a job that was cut off from etcd never replaced a witness](bugs/retired-rack-freezes-a-cut-off-jobs-witnesses.md)
 - [One link carries most of a repair, while the other lenders idle](bugs/repair-comes-from-few-lenders.md)
+- [One member with a bad connection to etcd stopped the upkeep of all reservations](bugs/flapping-member-stops-the-upkeep-of-reservations.md)
 - [One package that could not be built made every `farside tune --packages` start over](bugs/one-unbuildable-package-makes-every-tuning-start-over.md)
 - [One slow witness made a job stand still](bugs/one-slow-witness-makes-a-job-stand-still.md)
 - [Pinned memory beyond the budget ended the job](bugs/pinned-memory-ends-the-job.md)

@@ -1,6 +1,6 @@
 # A `MAP_FIXED` that a full cluster refused a forked child left zeros behind
 
-**Status:** mended.
+**Status:** mended in part.
 
 - **Found by:** a test from outside, once, in a load that checks itself. Reading gave the cause, and it then repeated every time.
 - **How it showed:** a child mapped inherited memory anew, and got `ENOMEM`. The part that it had rewritten before then read as zeros, and the rest as before: 16 MiB of 48 in the test.
