@@ -15,3 +15,8 @@
 | Ask only whether the process has ever seen the lender lend | A new job, or a script's next step, has seen none of those that were replaced |
 | Bound the size by the stopped lenders' capacity | A job at the cluster's limit would still wait, and a lender that is stopping lists none |
 | Tell a successor from a neighbour by its age | The roster has no ages. The note of a stop could count its host's lenders, but a later step hears of stops from its agent, which would need the same |
+
+## That fix refused a new job
+
+A test from outside stopped two of five lenders, and began a job within 10 s. It was refused their room at once, 8 times of 8. Its first list still had those two with their capacities, so they passed for counted, although they had never answered it.
+A lender now counts only if it has answered, or is a part of the whole. `new-job-is-refused-beside-listed-stopped-lenders` in tests/bugs failed without that, and the soak checks it. The older test had only two lenders left, which hid it.

@@ -163,7 +163,11 @@ impl Shortfall {
 
     /// Whether that counts this lender, or did until another took its place. It lacks those that were told to stop before the job began.
     pub fn counts(&self, lender: LenderId, peers: &Peers) -> bool {
-        self.offers.iter().any(|(&peer, offer)| offer.most_bytes > 0 && peers[peer].member.id == lender)
+        // One that has left stays listed with its capacity, also for a job that begins afterwards.
+        let has_lent = |peer: Peer| peers[peer].served_bytes.is_some() || self.whole.contains(&peer);
+        self.offers
+            .iter()
+            .any(|(&peer, offer)| offer.most_bytes > 0 && peers[peer].member.id == lender && has_lent(peer))
     }
 
     /// As much of that as other jobs' reservations leave. Their shares are even, so an absent lender held what the others do.
