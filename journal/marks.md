@@ -1,7 +1,7 @@
 # The marks
 
-[The page of performance](../docs/reference/performance.md) has newer figures, from 79026bdb, for the core jobs, the engines, the scripts and the twenty programs.
-This table has each mark's last figure before that, and the commit that it was measured on. Slowdowns are against all-local, at 8% local. Unless a row says otherwise they are medians of three runs of
+[The page of performance](../docs/reference/performance.md) has newer figures: from 2da7a8bb for the core jobs, and from 79026bdb for the engines, the scripts and the twenty programs.
+This table has each mark's last figure before those, and the commit that it was measured on. Slowdowns are against all-local, at 8% local. Unless a row says otherwise they are medians of three runs of
 `bench/slowdown` on a quiet machine of 32 EPYC cores, with the range.
 
 | What | Mark | Latest | Commit |

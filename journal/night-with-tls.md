@@ -128,3 +128,27 @@ The table again, from one further run of each. The limits are as above, within 6
 - **`rollup`: the lenders' processors while it generates,** 14 of 16. In its reports both sides wait for two fifths of the time.
 - **That waiting is not explained,** here or in the other phases that write. No window, ring or stripe changed it.
 - What is in flight [grows by only one batch](sections-depth-by-waits.md) with the round trip. Deeper batches cost `rollup` a tenth at 20 µs, and were taken back.
+
+## What the bug fixes since have cost
+
+2da7a8bb against b145d9d3, as above and with the same three seeds. All 39 runs were right. **289b411d ran on another day and another such machine, not alternately with 2da7a8bb,** so a few per cent between those two mean nothing.
+b145d9d3 ran both times, and its own medians moved by -6, +3 and +2%. The later fixes to rolling restarts and to the upkeep of reservations were not timed.
+
+| With TLS: median (range) | `join` | `rollup` | `pagerank` |
+|---|---|---|---|
+| **2da7a8bb,** s | **18.7** (18.5-20.1) | **9.7** (9.4-10.5) | **22.1** (21.9-23.7) |
+| b145d9d3, alternately | 22.0 (21.6-23.3) | 12.9 (12.5-13.5) | 25.0 (23.6-25.3) |
+| All-local | 9.5 (8.6-9.9) | 6.5 (5.7-6.9) | 9.6 (9.0-11.1) |
+| 289b411d, earlier | 19.5 (18.7-19.9) | 9.7 (9.4-10.5) | 22.8 (21.9-22.9) |
+| b145d9d3, earlier | 23.4 (22.6-29.1) | 12.5 (12.5-14.3) | 24.5 (23.9-25.0) |
+| **2da7a8bb,** slowdown | **2.03** (1.94-2.17) | **1.53** (1.49-1.67) | **2.28** (2.13-2.45) |
+| b145d9d3, alternately | 2.35 (2.31-2.50) | 2.09 (1.83-2.28) | 2.61 (2.28-2.61) |
+| 289b411d, earlier | 2.00 (1.73-2.16) | 1.69 (1.37-1.71) | 2.52 (2.40-2.53) |
+| b145d9d3, earlier | 2.58 (1.96-3.12) | 2.01 (1.82-2.52) | 2.78 (2.50-2.83) |
+
+- **With TLS the fixes cost nothing that these runs can show.** Each median lies within 289b411d's range, and the bytes read and written are the same within 1%.
+  The lower slowdowns of `rollup` and `pagerank` are no gain: they come mostly from the all-local runs.
+- Against b145d9d3 the medians gain 15, 25 and 12%. Each pair of runs gains, but `pagerank`'s ranges just overlap.
+- **Without TLS, a cost is not ruled out.** In the night `join` took 18.3, 15.5 and 18.1 s, where it took 17.0 to 17.3, and `pagerank` 20.4, 20.4 and 19.7, where it took 18.5 to 20.8: the medians are 6 and 9% longer.
+  On 16 lenders `join` took 15.0 s twice, where it took 14.1 and 14.5. The other cases are within 3%.
+- In four of its ten runs `pagerank` read 2.5 to 5.1 GB by page faults, and 1.1 or 1.2 in the rest. Those four were not clearly slower, and we did not look for the cause.
