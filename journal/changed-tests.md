@@ -920,3 +920,5 @@ Each verdict is by somebody who wrote neither the test nor the fix, unless it sa
 | `rereading-pool-exceeds-its-budget` reads different parts, as its old case passes; two unit tests of rereading are rescaled | Fair. The old case is in no test, though a new one has a pool share what it rereads |
 | The new `a_backup_from_before_a_rolling_restart…` | It can pass without checking anything on a slow machine |
 | Two tests of reruns wait for the dead job's gatekeeper before they start new lenders. **One [had hung](bugs/late-gatekeeper-introduces-a-dead-job.md),** once | The demands are the same |
+| A second reader saw those two, and the guardian's two that were made strict again | The first two are as strict, but no test shows the stray account now. The idle guardian's no longer forks after the successor has come. The reproducer shows only the lost agent, and not a kill before the notes, which ended 8 jobs in 25 random kills |
+| A test of threads and mapped files under a hard limit went with [its fix](bugs/hard-limit-leaves-threads-and-files-an-eighth.md), which had caused two worse bugs | That bug's expected failure stays |

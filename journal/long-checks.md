@@ -181,3 +181,20 @@ All ran once, beside other work. **No answer was wrong, and no data was lost.**
 | The planted bugs | Five no longer applied, and were written anew. Four of those ran, and were caught |
 
 **Not run:** the simulator of risks, the other planted bugs, generated programs under faults, the long checker, the soak's full and lossy networks, the packages' own tests, and `mixed`.
+
+## The last runs before 0.6.0
+
+All ran once, beside other work. **No answer was wrong, and no data was lost.** The store and the choice of witnesses changed after 01e3fd62.
+
+| Check | Commit | Result |
+|---|---|---|
+| The outside reproducers of b145d9d3 | caf385b7 | 76 of 80. A small step takes three to four times as long, `py-spy` fails, and [a short loop stayed on page faults](bugs/long-sweep-never-leaves-page-faults.md#what-is-left). One looks too early to check anything, and our copy of it passes. Two of the 76 could check only in a second run |
+| The older, mended ones, without those of packages and scale | 73bae150 | 174 passed. Four could not check. The one that demands two copies on one host fails, as it must |
+| The simulators of reruns and of risks | 01e3fd62 | 100,000 seeds of each story: passed. Built with optimisation, they take 20 minutes and 48 s on one core |
+| That of reruns, with a new story | c0d7b5ec | 5,000 seeds of each: passed |
+| The store's simulator | caf385b7 | 1,500 new seeds of every story, of its 100,000: passed |
+| The planted bugs that the simulators, the cache and the sections must catch | 6564618d | 40 of 40 were caught |
+| Generated programs | 73bae150 | 72 new ones, of the soak's 7,500: all agree |
+| The wheel | 73bae150 | It installs in a new environment, and runs and syncs a job outside the checkout |
+
+**Not run:** the 15 planted bugs that need a release build each, generated programs under faults, the long checker, the soak's full and lossy networks, the packages' own tests, and `mixed`.

@@ -361,3 +361,16 @@ Five scenarios ran at a time, on four cores. **No answer was wrong.** Seed 77413
 | 77413001 | 82 | `sorts-and-appends`, `helper-killed-for-good`, `frees-make-room-for-others` and the two of orphans. Five have no verdict |
 
 Those five were stopped, or not run, because the rig's proxy keeps two polling threads for each connection that it holds. In `racks-lost` it reached thousands. We infer that caretakers call each silent lender about 4.5 times a second.
+
+## With TLS, at 01e3fd62 and caf385b7
+
+**No answer was wrong, and no data was lost.** A second checker compared the first two seeds' 43,656 answers with the stock model.
+
+| Commit | Seed | Held, of 92 | Failed |
+|---|---|---|---|
+| 01e3fd62 | 40611 | 90 | `helper-killed-for-good` and `frees-make-room-for-others`, which are open bugs |
+| 01e3fd62 | 40612 | 88 | Those, [`budget-grows`](bugs/new-threads-hide-thrashing.md) and [`etcd-down-after-upgrade`](bugs/crashed-witness-outlasts-its-successor-on-the-same-host.md), which are mended since |
+| caf385b7 | 51977 | 88 | The first two, and `faults-overlap`. `jobs-given-up`, which is known to be wrong, was stopped at 1,550 threads |
+
+In `faults-overlap`, two copies shared a host for a moment, as the other host failed during a move. They counted as under-replicated. The promise allows that, but this scenario's judge does not. It showed in 2 runs of 5, and in 2 of 7 at 01e3fd62.
+The last run was stopped three times, at over 4,000 threads, and its other scenarios then ran in smaller groups. One small fix, 73bae150, came after it.

@@ -8,3 +8,8 @@
 - **Fix:** that count [bounds only the windows' share](../../crates/supervisor/src/agent/tree/dividing.rs). The processes have the shares that they had before.
 - **Test:** `a_sleeping_reader_leaves_its_parent_a_table_that_fits`; seen to fail without the fix.
 - **Cost:** the agent divides the budget twice.
+
+## What is left
+
+A later test from outside ran a busy parent beside one busy reader, in a budget of 320 MiB. Their summed proportional sizes peaked at 340 to 359 MiB, without a warning. That was 312 before this fix, and 398 at 01e3fd62.
+So the fix seems to give back a part of what shared windows had gained. The sum is not of one moment, and no cgroup has measured it.
